@@ -132,6 +132,8 @@ impl<'a> Attached<'a> {
 }
 
 async fn until_host_is_lost(health: &Health, Placement { host, is_disposable, .. }: Placement) {
+    // Only for tests of fencing, which need a deposed writer to keep its clients. In production they
+    // would hang: see journal/bugs/frozen-host-holds-its-clients.md.
     if planted::is_on("frozen-hosts-keep-sessions") {
         return std::future::pending().await;
     }

@@ -20,7 +20,9 @@
 //! | `first-members/<tenant>/<timeline>` | the acceptors of a timeline's first writer | controllers |
 //! | `later-members/<tenant>/<timeline>/<generation>` | how a change of its acceptors ended | controllers |
 //! | `acceptors/<name>` | its address | that acceptor |
-//! | `images/<image>/` | a snapshot that tenants fork from | controllers |
+//! | `images/<image>/` | a snapshot that tenants fork from | controllers; page servers free an import's |
+//! | `read-profiles/` | which pages computes have read | page servers |
+//! | `audit/`, `server-logs/` | the audit log, and Postgres's logs | controllers |
 //! | `tenants/<tenant>/<timeline>/<shard>/` | layers and manifests | the shard's owner |
 //! | `tenants/<tenant>/<timeline>/log/` | log that page servers have not uploaded yet | acceptors |
 

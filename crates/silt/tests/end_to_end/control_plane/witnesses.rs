@@ -168,7 +168,6 @@ async fn runs_go_on_without_s3_also_after_a_controller_has_lost_sight_of_the_cat
     assert_eq!(shop.api.all_branches("shop", "").await.unwrap().len(), 1);
 }
 
-/// Only they could tell that etcd has gone back since the paused controller's last change.
 #[tokio::test]
 async fn witnesses_are_appointed_again_while_a_controller_and_one_of_three_acceptors_are_down() {
     let shop = Shop::with_two_holders().await;
@@ -181,6 +180,7 @@ async fn witnesses_are_appointed_again_while_a_controller_and_one_of_three_accep
     shop.until_witnessed_by(&ACCEPTORS[..2]).await;
 }
 
+/// Only they could tell that etcd has gone back since the paused controller's last change.
 #[tokio::test]
 async fn silent_witnesses_are_not_dismissed_behind_the_back_of_a_paused_controller() {
     let shop = Shop::with_two_holders().await;

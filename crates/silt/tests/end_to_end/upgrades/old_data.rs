@@ -35,6 +35,7 @@ releases!(
     from_76ae5b6: "76ae5b6",
     from_version_1: "version-1",
     from_version_2: "version-2",
+    from_version_3: "version-3",
 );
 
 #[test]
