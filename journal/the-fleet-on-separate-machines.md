@@ -7,6 +7,17 @@
 
 The first needs the 14 machines and 56 cores on which `76ae5b6` was measured.
 
+## Two turns of the full fleet
+
+[Performance](../docs/performance.md#the-full-fleet-on-separate-machines) has both. The first had an excess of 423 / 2,773 ms and missed the primary's rate. The second had 75 / 819.
+
+- **Most of that difference is the machines'.** In the first turn, 19 of the 20 slowest runs were on one host that had lost about a twelfth of its time to other guests, and stock Postgres
+  ran on another. Its round trip was twice the second's. What the code gained shows in counts: the largest tenant's dependent reads fell from 155 / 296 to 103 / 166.
+- **The second turn's noise was 243 ms**, so these machines could hardly show the goal. Tenants of up to 20 MB were at 20 / 230.
+- **Its slowest runs are the largest tenant's, and each miss took 4 to 6 ms**, where the median round trip was 1.6. [On one machine](timing-the-tail.md) a miss took little more than a round trip.
+  Round trips had a p99 of 21 ms, and large replies are slow in a tunnel, but the page server's share was not measured. At 2 ms, 103 misses would take 200 ms and not 600. That is the next thing to trace.
+- Forks at an LSN have become [cheaper](from-fork-to-first-answer.md) since, which is not timed.
+
 ## A stand-in without the shard
 
 The two slowest runs of the first turn were forks of a busy tenant of over 1 GB, a quarter of a minute after a shard had moved. They waited for S3 152 and 132 times,
