@@ -75,7 +75,7 @@ mod tests {
 
     use super::*;
 
-    /// An open bug: see the README's known issues.
+    /// An open bug: see docs/known-issues.md.
     #[test]
     #[should_panic(expected = "too many requests in progress")]
     fn many_tenants_together_lock_no_other_out() {

@@ -107,7 +107,7 @@ fn an_acceptor_whose_replies_take_under_two_seconds_counts() {
     ask_over_a_slow_link_without_the_third(Duration::from_millis(1900));
 }
 
-/// See the README's known issues.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a slow acceptor does not count")]
 fn an_acceptor_whose_replies_take_over_two_seconds_counts() {
