@@ -19,8 +19,8 @@ fn no_relative_link_is_broken() {
 }
 
 #[test]
-fn journal_entries_and_changes_begin_with_a_title() {
-    let files = ["changes", "journal"].map(|folder| files_under(&repository_file(folder))).concat();
+fn journal_entries_begin_with_a_title() {
+    let files = files_under(&repository_file("journal"));
     let documents = files.iter().filter(|file| file.extension().is_some_and(|kind| kind == "md"));
     let untitled = documents.filter(|file| !read(file).starts_with("# "));
     assert_none("these need a title", untitled.map(|file| file.display().to_string()).collect());

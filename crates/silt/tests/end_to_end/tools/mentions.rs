@@ -58,15 +58,8 @@ fn documents_mention_only_commands_and_options_that_exist() {
     assert!(is_command(&manual, "branch create a/b --ttl 2h"));
     assert!(!is_command(&manual, "branch create a/b --tt") && !is_command(&manual, "branch make"));
 
-    let places = [
-        "README.md",
-        "CHANGELOG.md",
-        "CONTRIBUTING.md",
-        "SECURITY.md",
-        "changes",
-        "docs",
-        "integrations",
-    ];
+    let places =
+        ["README.md", "CHANGELOG.md", "CONTRIBUTING.md", "SECURITY.md", "docs", "integrations"];
     let files = places.into_iter().flat_map(|place| files_under(&repository_file(place)));
     let mut unknown = Vec::new();
     for file in files.filter(|file| file.extension().is_some_and(|kind| kind == "md")) {
