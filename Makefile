@@ -47,8 +47,8 @@ planted-bugs: test-programs ## Plant known bugs, and see that the check of the p
 lint: setup-tests ## Check the formatting, and run the linters and the type checker
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- --deny warnings
-	flake8 --max-line-length 120 scripts/record-release.py crates/silt/tests/end_to_end/tls
-	mypy --strict --cache-dir target/mypy scripts/record-release.py
+	flake8 --max-line-length 120 scripts/plot.py scripts/record-release.py crates/silt/tests/end_to_end/tls
+	mypy --strict --cache-dir target/mypy scripts/plot.py scripts/record-release.py
 	shellcheck --severity warning scripts/far.sh
 	cc -Wall -Wextra -Werror -fsyntax-only scripts/far.c
 

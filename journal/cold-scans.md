@@ -122,7 +122,7 @@ run from 0.81 to 0.70.
 ## The result
 
 `silt bench cold` on `28d9033`, three times; the reports are in
-[`storage.jsonl`](../docs/results/storage.jsonl). Both goals are missed.
+[`storage.jsonl`](results/storage.jsonl). Both goals are missed.
 
 | | Silt, ms | Over stock | Goal | On `96bf42d`, another machine |
 |---|---|---|---|---|

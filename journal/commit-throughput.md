@@ -136,7 +136,7 @@ waits for about two flushes, and a flush is four wake-ups and a sync beside two 
 
 ## Where it stands
 
-`28d9033`, three times each; the reports are in [`commit.jsonl`](../docs/results/commit.jsonl).
+`28d9033`, three times each; the reports are in [`commit.jsonl`](results/commit.jsonl).
 
 | Acceptors and standbys | Clients | Silt, tps | Over stock | Over standbys |
 |---|---|---|---|---|

@@ -102,7 +102,7 @@ should not see it.
 `hot-page` replayed at most 64 records, at 1.0 times the p99 of a page written once through 5
 branches, and 4.3 to 4.5 times through 500. `large` does not fit that VM's disk; in memory it
 [broke its memory limit](cold-scans.md#the-result) until that was mended. All reports are in
-[`storage.jsonl`](../docs/results/storage.jsonl).
+[`storage.jsonl`](results/storage.jsonl).
 
 ## Pacing cleanup
 

@@ -73,7 +73,7 @@ later, on a machine that was overloaded with other work. Awake tenants do not wa
 ## At full size, on `28d9033`
 
 With the default timers and 750 runs on each side. The reports of this and the last section are in
-[`fleet-and-failover.jsonl`](../docs/results/fleet-and-failover.jsonl).
+[`fleet-and-failover.jsonl`](results/fleet-and-failover.jsonl).
 
 | | Measured | Goal |
 |---|---|---|

@@ -58,4 +58,4 @@ We had taken appending for the slower half. But the two threads keep 1.6 cores b
 one gains nothing. Ingest is level with recovery, within the noise, and no better.
 
 On `28d9033` three runs gave 0.98, 1.15 and 0.97 times recovery, at 1.6 to 1.9 million records a
-second ([the reports](../docs/results/storage.jsonl)).
+second ([the reports](results/storage.jsonl)).

@@ -60,7 +60,7 @@ then took all of 3,500 runs, with the same cache, reached 4.63 GiB.
 
 New machines of the same sizes, with the units under systemd, and a gateway on each compute host in
 place of the gateway's machine: 16 in all. Opening a connection took **1.1 ms** at the median, and 0.8
-to 1.9 by machine. The reports are in [`many-machines.jsonl`](../docs/results/many-machines.jsonl).
+to 1.9 by machine. The reports are in [`many-machines.jsonl`](results/many-machines.jsonl).
 
 1,000 runs at 6,000 an hour, with the busiest primary at 20,034 records a second. None failed, and
 every answer was right.

@@ -19,7 +19,7 @@ runs are included. Unless it says otherwise, one virtual machine with 8 AMD EPYC
 disk held the whole cluster, the benchmark and stock PostgreSQL 15, without TLS. Several such machines
 were used. Their hosts had other guests, and the same commit differed twofold between two of them, so
 compare only within a machine. **Everything ran as root.** An ordinary user's computes start more
-slowly, and that was not measured. The reports are in [`results`](../docs/results), those of `6dea593` in
+slowly, and that was not measured. The reports are in [`results`](results), those of `6dea593` in
 `release.jsonl`.
 
 ## What the correctness review cost
@@ -66,7 +66,7 @@ silt down
 `d6c68df`, with [the preloaded library](preloaded-library.md) and the host's page cache, and release
 0.1 took turns. Each group of rows is one virtual machine with 8 cores, and each turn had a new seed and 200
 runs, so a p99 is the third worst. No run failed, and every answer was right
-([`against-0.1.jsonl`](../docs/results/against-0.1.jsonl)).
+([`against-0.1.jsonl`](results/against-0.1.jsonl)).
 
 | In each turn | Release 0.1 | `d6c68df` | Goal |
 |---|---|---|---|
@@ -92,7 +92,7 @@ runs, so a p99 is the third worst. No run failed, and every answer was right
 The machines' speed drifted. Stock Postgres is timed after the runs, and counts and processor time are net of what
 the primaries use alone, so a small figure is imprecise and some came out negative.
 
-Single runs of `10548f1`, a little earlier, are in [`preloaded-library.jsonl`](../docs/results/preloaded-library.jsonl).
+Single runs of `10548f1`, a little earlier, are in [`preloaded-library.jsonl`](results/preloaded-library.jsonl).
 A run's processor time was 1.8 times the floor's with small tenants, and 1.6 times at 4 GB; the goal is 1.5.
 **A burst is still too much for 8 cores:** 152 of 600 runs were turned away, where 0.1 turned away 199.
 
@@ -135,7 +135,7 @@ three compute hosts with a gateway (8 cores; 1 GiB of cache), the test S3 server
 but S3 and stock Postgres used TLS. The round trip was set to 2 ms, and measured 1.5 to 1.7 ms when idle; to S3 it
 was 21 ms. The machines were virtual, and their tunnels used their own cores. No run failed, and every answer was
 right. Three earlier runs, whose counts were lost, had a p99 of 4,277, 3,661 and 3,656 ms. All six are in
-[`fleet.jsonl`](../docs/results/fleet.jsonl).
+[`fleet.jsonl`](results/fleet.jsonl).
 
 | Milliseconds, p50 / p99 | Runs | First cluster | Second | Third | Goal |
 |---|---|---|---|---|---|
@@ -172,7 +172,7 @@ The mean run made 20 to 27 reads of object storage and put 32 to 39 MB on the ne
 bounds.** They are net of what the cluster does without runs, which seems to have included compaction after the load:
 one cluster's bytes read from object storage came out negative.
 
-On one machine with 8 cores, in one turn of 200 runs each ([`large-tenants.jsonl`](../docs/results/large-tenants.jsonl)):
+On one machine with 8 cores, in one turn of 200 runs each ([`large-tenants.jsonl`](results/large-tenants.jsonl)):
 
 | Release 0.1 | Excess, p50 / p99 | The floor's p99 | Processor time over the floor | Pages asked over read |
 |---|---|---|---|---|
@@ -251,7 +251,7 @@ The [baseline](baseline.md), `345894c`, and `6dea593` took turns on one machine 
 cores that ran nothing else. A turn was `pr-run --runs 200 --quiet 10s --seed 551903`, which ends by
 timing the same SQL on a warm stock Postgres. With 200 runs the p99 is the third worst.
 
-![The p99 of excess in six alternating turns](../docs/images/against-baseline.svg)
+![The p99 of excess in six alternating turns](results/against-baseline.svg)
 
 | Milliseconds, in each of three turns | Baseline | `6dea593` |
 |---|---|---|
@@ -268,8 +268,8 @@ timing the same SQL on a warm stock Postgres. With 200 runs the p99 is the third
 
 The median p99 fell 6.3 times, for the same processor time. Other guests of the host took 14 s of that
 from the baseline's second turn, and under 3 s from any other. With another seed, `28d9033` had
-[cut it 4.1 times](../docs/results/against-baseline-28d9033.csv). With a third, the two later commits were
-[level](../docs/results/against-28d9033.csv): 315, 240 and 289 ms for `28d9033`, and 280, 253 and 256 for
+[cut it 4.1 times](results/against-baseline-28d9033.csv). With a third, the two later commits were
+[level](results/against-28d9033.csv): 315, 240 and 289 ms for `28d9033`, and 280, 253 and 256 for
 `6dea593`. This machine is slower than
 those with 8 cores, since [waking an idle core costs more](warm-starts.md#measurements).
 
@@ -299,7 +299,7 @@ whose speed drifted by more than some of the steps.
 
 ### With load
 
-![Excess against runs an hour](../docs/images/excess-by-load.svg)
+![Excess against runs an hour](results/excess-by-load.svg)
 
 | Runs an hour (200 runs) | 6,000 | 12,000 | 24,000 | 36,000 | 48,000 |
 |---|---|---|---|---|---|
@@ -321,7 +321,7 @@ Each column is another machine. [Shorter bursts](crowded-runs.md) on 8 cores ran
 
 ### With database size
 
-![Excess against the size of the largest tenant](../docs/images/excess-by-size.svg)
+![Excess against the size of the largest tenant](results/excess-by-size.svg)
 
 | The largest tenant, about (100 runs) | 9 MB | 30 MB | 90 MB | 300 MB | 900 MB |
 |---|---|---|---|---|---|
@@ -336,8 +336,8 @@ beside them take seconds too. With another seed, `6dea593` gave 287 / 10,605 ms 
 
 ### With tables and branch depth
 
-![Excess against the number of tables](../docs/images/excess-by-tables.svg)
-![Excess against the number of ancestors](../docs/images/excess-by-depth.svg)
+![Excess against the number of tables](results/excess-by-tables.svg)
+![Excess against the number of ancestors](results/excess-by-depth.svg)
 
 | Further tables (100 runs, two tenants) | 0 | 100 | 1,000 | 10,000 |
 |---|---|---|---|---|

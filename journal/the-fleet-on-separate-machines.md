@@ -9,7 +9,7 @@ The first needs the 14 machines and 56 cores on which `76ae5b6` was measured.
 
 ## Two turns of the full fleet
 
-[Performance](../docs/performance.md#the-full-fleet-on-separate-machines) has both. The first had an excess of 423 / 2,773 ms and missed the primary's rate. The second had 75 / 819.
+[Another entry](performance-before-0.2.md#the-full-fleet-on-separate-machines) has both. The first had an excess of 423 / 2,773 ms and missed the primary's rate. The second had 75 / 819.
 
 - **Most of that difference is the machines'.** In the first turn, 19 of the 20 slowest runs were on one host that had lost about a twelfth of its time to other guests, and stock Postgres
   ran on another. Its round trip was twice the second's. What the code gained shows in counts: the largest tenant's dependent reads fell from 155 / 296 to 103 / 166.
@@ -42,7 +42,7 @@ Controllers do not grow with the cluster, so they got the whole rate and all the
 ### A hundred storage nodes, on an earlier build
 
 `scripts/hundred-nodes.sh` runs 50 acceptors, 50 page servers, two controllers and one etcd on one
-machine. [This run](../docs/results/hundred-nodes.tsv) was of `6dea593`, on 8 cores of a busy Intel machine.
+machine. [This run](results/hundred-nodes.tsv) was of `6dea593`, on 8 cores of a busy Intel machine.
 Each row is one minute. An earlier build on another machine gave the same within 0.1 cores a cell.
 With three members of etcd, a second one [confirms](a-second-opinion.md) reads and commits;
 that further load was not measured.
