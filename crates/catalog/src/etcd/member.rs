@@ -3,7 +3,9 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use etcd_client::{Client, ConnectOptions, GetOptions, KeyValue, KvClient, ResponseHeader, Txn};
+use etcd_client::{
+    Client, ConnectOptions, GetOptions, GetResponse, KeyValue, KvClient, ResponseHeader, Txn,
+};
 use parking_lot::Mutex;
 use silt_base::waits::{self, On};
 use silt_base::{Error, Result};
@@ -14,6 +16,7 @@ use crate::Entry;
 /// Longer than etcd takes to elect a leader.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const REPLY_BYTES_MAX: usize = 64 << 20;
+const LEADER_CHANGED: &str = "etcdserver: leader changed";
 
 /// etcd's own count of the commits that a member has applied.
 pub type EtcdRevision = i64;
@@ -68,12 +71,10 @@ impl Member {
 
     /// The entries, and how far this member has come.
     pub async fn read(&self, query: &Query) -> Result<(Vec<Entry>, EtcdRevision)> {
-        let get = async |options| {
-            patiently(self.client.clone().get(query.key.clone(), Some(options))).await
-        };
+        let get = |options| patiently(self.get_through_elections(&query.key, options));
         let options = query.options.clone().with_revision(query.at.unwrap_or_default());
         // A member that has reached a past moment can read at it without asking the leader. The
-        // second attempt is for one that has not, and for a change of leader.
+        // second attempt is for one that has not, and for a slow election.
         let first = match query.at {
             Some(_) => options.clone().with_serializable(),
             None => options.clone(),
@@ -86,6 +87,21 @@ impl Member {
         self.term.store(reply.header().map_or(0, ResponseHeader::raft_term), Ordering::Relaxed);
         let entries = reply.kvs().iter().map(|pair| self.entry(pair)).collect::<Result<_>>()?;
         Ok((entries, revision_in(reply.header())?))
+    }
+
+    /// etcd fails every read that is waiting when it learns of a new leader.
+    async fn get_through_elections(
+        &self,
+        key: &[u8],
+        options: GetOptions,
+    ) -> Result<GetResponse, etcd_client::Error> {
+        loop {
+            match self.client.clone().get(key, Some(options.clone())).await {
+                Err(etcd_client::Error::GRpcStatus(status))
+                    if status.message() == LEADER_CHANGED => {}
+                reply => return reply,
+            }
+        }
     }
 
     /// The revision of the commit, or `None` if a comparison failed.
