@@ -22,6 +22,7 @@ use output::Output;
 #[global_allocator]
 static ALLOCATOR: MiMalloc = MiMalloc;
 
+const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("BUILT_FROM"), ")");
 const EXAMPLES: &str = "\
 Examples:
   silt up --detach                          start a cluster on this machine
@@ -35,7 +36,7 @@ the one that `silt up` runs in SILT_DIR (default .silt).";
 
 /// Stateless Postgres with instant branches
 #[derive(Parser)]
-#[command(name = "silt", version, after_help = EXAMPLES)]
+#[command(name = "silt", version = VERSION, after_help = EXAMPLES)]
 struct Arguments {
     /// Print JSON for programs instead of text for people
     #[arg(long, global = true)]
