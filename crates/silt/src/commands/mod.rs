@@ -42,7 +42,7 @@ pub enum Command {
     Down,
     /// Show every node
     Status,
-    /// Check that this machine can run a cluster
+    /// Check that this machine can run a cluster, by trying one
     Doctor,
     /// Start, stop, drain or remove one node
     #[command(subcommand)]

@@ -14,6 +14,7 @@ mod plan;
 mod ports;
 mod process;
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
@@ -112,6 +113,11 @@ impl LocalCluster {
 
     pub fn nodes(&self) -> &[LocalNode] {
         &self.plan.nodes
+    }
+
+    /// The variables that `silt up` was given.
+    pub fn settings(&self) -> &BTreeMap<String, String> {
+        &self.plan.settings
     }
 
     pub fn node(&self, name: NodeName) -> Result<&LocalNode> {

@@ -10,7 +10,7 @@ use silt_testkit::{Cluster, Session, Signal, run, send_signal, until};
 use tokio::process::Command;
 
 /// The command lines of the processes, and the mounts, that mention `dir`.
-fn traces_of(dir: &Path) -> Vec<String> {
+pub fn traces_of(dir: &Path) -> Vec<String> {
     let commands =
         fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path().join("cmdline"));
     let texts =

@@ -1,6 +1,9 @@
 //! `silt doctor`: what this machine lacks for a cluster, and how to supply it.
 
+mod trial;
+
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
@@ -43,8 +46,11 @@ impl Check {
 
 pub async fn run(context: &Context) -> Result<()> {
     let protection = Protection::probe().await;
-    let installed = Binaries::installed();
-    let checks = [
+    let settings = trial::compute_settings(&context.local_dir);
+    let listed = settings.get(OsStr::new(trial::POSTGRES_VARIABLE));
+    let installed = listed.map_or_else(Binaries::installed, |it| Binaries::in_directories(it));
+    let dir = context.local_dir.ancestors().find(|it| it.exists()).unwrap_or(&context.local_dir);
+    let mut checks = vec![
         Check::new(
             "PostgreSQL",
             installed.as_ref().map(drop).map_err(Error::clone),
@@ -60,13 +66,22 @@ pub async fn run(context: &Context) -> Result<()> {
             protection.as_ref().map(drop).map_err(Error::clone),
             "use a kernel with seccomp, and with namespaces or Landlock",
         ),
-        Check::new("directory", has_room(&context.local_dir), "set SILT_DIR to another place"),
-        Check::new(
-            "ports",
-            has_its_ports(&context.local_dir),
-            "stop the other program, or change the port in SILT_DIR/cluster.toml",
-        ),
     ];
+    let can_try = checks.iter().all(|check| check.ok) && access(dir, Access::WRITE_OK).is_ok();
+    checks.push(Check::new("directory", has_room(dir), "set SILT_DIR to another place"));
+    if can_try {
+        let versions = Vec::from_iter(installed.iter().flatten().map(Binaries::version));
+        checks.push(Check::new(
+            "computes",
+            trial::run(dir, &settings, &versions).await,
+            "correct the SILT_* setting at fault, or name a whole installation in SILT_POSTGRES_BIN",
+        ));
+    }
+    checks.push(Check::new(
+        "ports",
+        has_its_ports(&context.local_dir),
+        "stop the other program, or change the port in SILT_DIR/cluster.toml",
+    ));
     let protection = protection.ok().map(|protection| protection.to_string());
     let sandbox = protection.iter().map(|it| format!("\nComputes would be confined by {it}"));
     let postgres = BTreeMap::from_iter(
@@ -85,12 +100,10 @@ pub async fn run(context: &Context) -> Result<()> {
 
 fn succeeds(program: &str, arguments: &[&str]) -> Result<()> {
     let output = Command::new(program).args(arguments).output()?;
-    let complaint = || Error::invalid(String::from_utf8_lossy(&output.stderr).trim());
-    output.status.success().then_some(()).ok_or_else(complaint)
+    output.status.success().then_some(()).ok_or_else(|| trial::complaint(&output))
 }
 
 fn has_room(dir: &Path) -> Result<()> {
-    let dir = dir.ancestors().find(|dir| dir.exists()).unwrap_or(dir);
     let unusable = |error| Error::invalid(format_args!("{}: {error}", dir.display()));
     access(dir, Access::WRITE_OK).map_err(unusable)?;
     let space = statvfs(dir).map_err(unusable)?;
