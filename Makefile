@@ -6,13 +6,16 @@ VERSIONED := package(silt-postgres) and kind(test) and not binary(replay_fuzz) a
 # These tests fail for an ordinary user, so nextest leaves them out and counts them as skipped.
 UNRUNNABLE := $(if $(filter 0,$(shell id -u)),none(),test(/_needs_root$$/))
 
-.PHONY: demo build check test test-newest test-distributed conformance promises rolling-upgrade fuzz planted-bugs lint setup setup-tests test-programs
+.PHONY: demo build package check test test-newest test-distributed conformance promises rolling-upgrade fuzz planted-bugs lint setup setup-tests test-programs
 
 demo: build ## Start a local cluster and show a pull-request run
 	scripts/demo.sh
 
 build: setup ## Build target/release/silt
 	cargo build --release --locked --package silt
+
+package: build ## Build a Debian package and an archive in target/dist
+	scripts/package.sh $(or $(CARGO_TARGET_DIR),target)/release/silt target/dist
 
 check: lint ## Lint, and run the tests that need no cluster
 	$(NEXTEST) --filterset 'not package(silt) and not $(CONFORMANCE) and not $(UNRUNNABLE)'
@@ -49,7 +52,7 @@ lint: setup-tests ## Check the formatting, and run the linters and the type chec
 	cargo clippy --workspace --all-targets --locked -- --deny warnings
 	flake8 --max-line-length 120 scripts/plot.py scripts/record-release.py crates/silt/tests/end_to_end/tls
 	mypy --strict --cache-dir target/mypy scripts/plot.py scripts/record-release.py
-	shellcheck --severity warning scripts/far.sh
+	shellcheck --severity warning scripts/far.sh scripts/package.sh
 	cc -Wall -Wextra -Werror -fsyntax-only scripts/far.c
 
 setup: ## Install the packages and the Rust toolchain that are missing
