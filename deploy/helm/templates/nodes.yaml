@@ -1,0 +1,52 @@
+{{- if gt (len .Release.Name) 17 }}
+{{- fail "a release's name may have 17 characters, since that of a node may have 32" }}
+{{- end }}
+{{- if lt (len (uniq (compact .Values.zones))) 3 }}
+{{- fail "list three or more zones" }}
+{{- end }}
+{{- if not .Values.roles.acceptor.disk }}
+{{- fail "set roles.acceptor.disk: without a volume, acceptors would lose commits" }}
+{{- end }}
+
+{{- /* A pod cannot learn its node's zone, so each zone's acceptors are a set of their own. */}}
+{{- $sets := dict }}
+{{- range list "controller" "pageserver" "compute" "gateway" }}
+{{- $_ := set $sets . (dict "root" $ "role" .) }}
+{{- end }}
+{{- range $place, $zone := .Values.zones }}
+{{- $_ := set $sets (printf "acceptor-%d" $place) (dict "root" $ "role" "acceptor" "zone" (toString $zone)) }}
+{{- end }}
+
+{{- range $name, $set := $sets }}
+{{- $own := get $.Values.roles $set.role }}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $.Release.Name }}-{{ $name }}
+spec:
+  serviceName: {{ $.Release.Name }}-nodes
+  replicas: {{ int $own.replicas }}
+  # An acceptor may need its peers to become ready.
+  podManagementPolicy: Parallel
+  # Only `silt upgrade wait` knows when the next node may restart.
+  updateStrategy: {type: OnDelete}
+  selector:
+    matchLabels: {{- include "silt.labels" $set | nindent 6 }}
+      silt-set: {{ $name }}
+  template:
+    metadata:
+      labels: {{- include "silt.labels" $set | nindent 8 }}
+        silt-set: {{ $name }}
+    spec: {{- include "silt.pod" $set | nindent 6 }}
+  {{- if $own.disk }}
+  volumeClaimTemplates:
+    - metadata: {name: disk}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: {{ $own.disk | quote }}}}
+        {{- with $own.storageClass }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+  {{- end }}
+{{- end }}
