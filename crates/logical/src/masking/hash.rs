@@ -14,6 +14,8 @@ const ROUNDS: u8 = 10;
 /// The integers that fit a `smallint` are permuted together, and larger ones among those of their bit
 /// length. So each stays within every type that held it.
 const SMALL_BITS: u32 = 15;
+/// Smaller halves would mix too little.
+const BITS_MIN: u32 = 6;
 
 /// How a value is spelled, as far as hashing cares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,14 +63,23 @@ impl MaskingKey {
             // Zero and -1 stay, since they often mean "none".
             return if number == 0 { 0 } else { !self.integer(!number) };
         }
-        let bits = number.ilog2().max(SMALL_BITS);
+        let (first, count) = match number.ilog2() {
+            ..SMALL_BITS => (1, (1 << SMALL_BITS) - 1),
+            bits => (1 << bits, 1 << bits),
+        };
+        (first + self.permute_below(count, number as u64 - first)) as i64
+    }
+
+    /// Permutes the numbers below `count`, by permuting their bits until one of them results.
+    fn permute_below(&self, count: u64, number: u64) -> u64 {
+        let bits = count.next_power_of_two().ilog2().max(BITS_MIN);
         let digit = |bit| Digit { value: (number >> bit) as u32 & 1, radix: 2 };
         let mut digits = Vec::from_iter((0..bits).rev().map(digit));
         loop {
-            self.permute(&mut digits);
-            match digits.iter().fold(number >> bits, |sum, it| sum << 1 | i64::from(it.value)) {
-                0 => {}
-                hashed => return hashed,
+            self.permute(count, &mut digits);
+            let hashed = digits.iter().fold(0, |sum, it| sum << 1 | u64::from(it.value));
+            if hashed < count {
+                return hashed;
             }
         }
     }
@@ -83,7 +94,11 @@ impl MaskingKey {
         let places = classified.clone().filter_map(|(_, place)| place);
         let mut digits =
             Vec::from_iter(places.map(|(it, value)| Digit { value, radix: it.size() }));
-        self.permute(&mut digits);
+        match &mut digits[..] {
+            // It has no other half, so the network would shift every letter by the same amount.
+            [lone] => lone.value = self.permute_below(lone.radix.into(), lone.value.into()) as u32,
+            digits => self.permute(0, digits),
+        }
         let mut digits = digits.into_iter();
         for (letter, place) in classified {
             let hashed = match place {
@@ -95,8 +110,9 @@ impl MaskingKey {
         Some(())
     }
 
-    /// A Feistel network: each round adds to one half a keyed hash of the other.
-    fn permute(&self, digits: &mut [Digit]) {
+    /// A Feistel network: each round adds to one half a keyed hash of the other. Each `tweak` gives
+    /// an unrelated permutation.
+    fn permute(&self, tweak: u64, digits: &mut [Digit]) {
         let count = digits.len();
         let (mut changed, mut other) = digits.split_at_mut(count / 2);
         let mut bytes = Vec::with_capacity(4 * count + 16);
@@ -104,6 +120,7 @@ impl MaskingKey {
         for round in 0..ROUNDS {
             bytes.clear();
             bytes.push(round);
+            bytes.extend(tweak.to_le_bytes());
             bytes.extend((count as u32).to_le_bytes());
             bytes.extend(other.iter().flat_map(|digit| (digit.value as u16).to_le_bytes()));
             let mut stream = hasher.reset().update(&bytes).finalize_xof();
@@ -182,6 +199,25 @@ mod tests {
         let hashed = Vec::from_iter(texts.iter().map(|it| hash(Form::Text, it)));
         assert_eq!(HashSet::<_>::from_iter(&hashed).len(), texts.len());
         assert!(texts.iter().zip(&hashed).all(|(text, hashed)| text.len() == hashed.len()));
+    }
+
+    /// Most Chinese and Korean surnames are one letter, and the commonest is easily guessed.
+    #[test]
+    fn the_hash_of_one_lone_letter_does_not_give_away_the_others() {
+        let point = |text: &str| i64::from(u32::from(text.chars().next().unwrap()));
+        for (letters, size) in [('a'..='z', 26), ('一'..='丙', 0x5200)] {
+            let shift = |it: String| (point(&hash(Form::Text, &it)) - point(&it)).rem_euclid(size);
+            let shifts = HashSet::<_>::from_iter(letters.map(String::from).map(shift));
+            assert!(shifts.len() > 10, "{shifts:?}");
+        }
+    }
+
+    /// The order of rows gives away what a hashed serial number was.
+    #[test]
+    fn the_hashes_of_integers_do_not_give_away_those_of_lone_letters() {
+        let letter = |place: i64| String::from(char::from_u32(0x4e00 + place as u32).unwrap());
+        let is_alike = |it: &i64| hash(Form::Text, &letter(*it)) == letter(key().integer(*it));
+        assert!((1..1000).filter(is_alike).count() < 5);
     }
 
     #[test]
