@@ -1,12 +1,10 @@
 //! What the source says of itself. Its names come quoted, and are pasted only into SQL that runs on
 //! the source itself or as `app`.
 
-use postgres_protocol::escape::escape_literal;
 use serde::Deserialize;
-use serde::de::IgnoredAny;
-use silt_base::{Error, Result};
+use silt_base::Error;
+use tokio_postgres::error::SqlState;
 
-use crate::connection::Session;
 use crate::printable;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -24,6 +22,7 @@ pub enum Kind {
 #[derive(Clone, Deserialize)]
 pub struct Relation {
     pub oid: u32,
+    row_type: u32,
     /// Quoted, and with its schema.
     pub name: String,
     /// Its schema and its name, unquoted.
@@ -41,17 +40,31 @@ pub struct Relation {
 
 impl Relation {
     pub const QUERY: &str = include_str!("sql/relations.sql");
+    pub const NOT_THIS_TABLE: SqlState = SqlState::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE;
 
     pub fn is_table(&self) -> bool {
         matches!(self.kind, Kind::Table | Kind::PartitionedTable)
     }
 
-    /// Must follow each read. Names ignore snapshots, and no lock keeps a schema from being renamed,
-    /// so the read may have met a newer table, which looks empty.
-    pub async fn check_name(&self, source: &Session) -> Result<()> {
-        let Self { oid, name, .. } = self;
-        let query = format!("SELECT WHERE to_regclass({}) = {oid}::oid", escape_literal(name));
-        let renamed = || Error::conflict(format!("{} was renamed meanwhile", printable(name)));
-        source.rows::<IgnoredAny>(&query).await?.pop().map(drop).ok_or_else(renamed)
+    /// A query of this table's `rows`, which fails with [`Self::NOT_THIS_TABLE`] before the first
+    /// unless the name still means this table. Names ignore snapshots, and no lock keeps a schema
+    /// from being renamed.
+    ///
+    /// The name occurs once, so the test and the read cannot mean two tables. The test is of the row
+    /// type, since there may be no row, and is in the offset, which is computed once and first.
+    /// `tableoid` is a name that no column can have.
+    pub fn select(&self, selection: &str, rows: &str) -> String {
+        let Self { name, row_type, .. } = self;
+        format!(
+            "WITH named AS NOT MATERIALIZED (
+                SELECT it.*, ctid, coalesce(it.*) AS tableoid FROM ONLY {name} it)
+            SELECT {selection} FROM named WHERE {rows}
+            OFFSET CASE pg_typeof((SELECT tableoid FROM named WHERE false))::oid
+                WHEN {row_type}::oid THEN 0 ELSE -1 END"
+        )
+    }
+
+    pub fn renamed(&self) -> Error {
+        Error::conflict(format_args!("{} was renamed meanwhile", printable(&self.name)))
     }
 }

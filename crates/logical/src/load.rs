@@ -173,10 +173,11 @@ impl Plan {
             is_called: bool,
         }
         let source = &self.snapshot.session;
-        let copy = async |sequence @ Relation { name, .. }: &Relation| {
-            let read = format!("SELECT last_value, is_called FROM {name}");
-            let State { last_value, is_called } = source.row(&read).await?;
-            sequence.check_name(source).await?;
+        let copy = async |sequence @ Relation { name, oid, .. }: &Relation| {
+            let read =
+                format!("SELECT last_value, is_called FROM {name} WHERE tableoid = {oid}::oid");
+            let State { last_value, is_called } =
+                source.rows(&read).await?.pop().ok_or_else(|| sequence.renamed())?;
             let name = escape_literal(name);
             target.run(&format!("SELECT setval({name}, {last_value}, {is_called})")).await
         };

@@ -152,6 +152,7 @@ impl Plan {
             source.rows::<Omission>(include_str!("sql/omissions.sql")),
             source.rows::<Key>(include_str!("sql/keys.sql")),
         )?;
+        snapshot.check_schemas_unchanged().await?;
         omissions.extend(storage_omissions(&entries));
         omissions.extend(masking.iter_mut().flat_map(|it| it.unclassified.drain(..)));
         steps.extend(entries.iter().filter_map(|entry| refresh(&snapshot, entry)));

@@ -79,7 +79,7 @@ impl Plan {
             true => format!("COPY {into} FROM STDIN"),
             false => format!("COPY {into} ({}) FROM STDIN", shape.columns.join(", ")),
         };
-        let select = format!("SELECT {} FROM ONLY {}", selection.join(", "), table.name);
+        let selection = selection.join(", ");
         let begin = self.snapshot.begin_reading(&table.name) + "; SET LOCAL enable_seqscan = off";
 
         let pages = u64::from(shape.pages).max(1);
@@ -88,10 +88,11 @@ impl Plan {
         let range = |first: u64| {
             let end = first + length;
             let bound = if end < pages { format!(" AND ctid < '({end},0)'") } else { "".into() };
+            let select = table.select(&selection, &format!("ctid >= '({first},0)'{bound}"));
             Range {
                 table: table.clone(),
                 begin: begin.clone(),
-                read: format!("COPY ({select} WHERE ctid >= '({first},0)'{bound}) TO STDOUT"),
+                read: format!("COPY ({select}) TO STDOUT"),
                 write: write.clone(),
                 mask: mask.clone(),
                 bytes: (end.min(pages) - first) * PAGE_BYTES,
@@ -105,7 +106,11 @@ impl Range {
     /// Adds its [`Self::bytes`] to `done`, bit by bit.
     pub async fn copy(&self, source: &Session, target: &Session, done: &AtomicU64) -> Result<()> {
         source.run(&self.begin).await?;
-        let (reading, writing) = (|it| source.failure(it), |it| target.failure(it));
+        let reading = |error: tokio_postgres::Error| match error.code() {
+            Some(&Relation::NOT_THIS_TABLE) => self.table.renamed(),
+            _ => source.failure(error),
+        };
+        let writing = |it| target.failure(it);
         let (rows, sink) = tokio::try_join!(
             source.client.copy_out(&self.read).map_err(reading),
             target.client.copy_in(&self.write).map_err(writing)
@@ -135,7 +140,7 @@ impl Range {
             )));
         }
         done.fetch_add(unreported, Relaxed);
-        tokio::try_join!(self.table.check_name(source), source.run("COMMIT")).map(drop)
+        source.run("COMMIT").await
     }
 }
 

@@ -1,5 +1,7 @@
 //! One moment of the source, which any number of sessions can read.
 
+use std::collections::HashSet;
+
 use postgres_protocol::escape::escape_literal;
 use serde::Deserialize;
 use silt_base::{Context, Error, PostgresVersion, Result};
@@ -70,6 +72,28 @@ impl Snapshot {
     pub(crate) fn begin_reading(&self, table: &str) -> String {
         let name = escape_literal(&self.name);
         format!("{BEGIN}; LOCK ONLY {table} IN ACCESS SHARE MODE; SET TRANSACTION SNAPSHOT {name}")
+    }
+
+    /// Must follow the reading of definitions, since Postgres prints those with the present names of
+    /// schemas. A row's `xmin` shows even a change that was undone.
+    pub(crate) async fn check_schemas_unchanged(&self) -> Result<()> {
+        #[derive(Deserialize, PartialEq, Eq, Hash)]
+        struct Version {
+            nspname: String,
+            xmin: String,
+        }
+        let query =
+            "SELECT nspname, xmin::text FROM pg_namespace WHERE nspname !~ '^pg_' ORDER BY 1";
+        let (then, outside) =
+            tokio::try_join!(self.session.rows::<Version>(query), self.another_session())?;
+        let now = HashSet::<Version>::from_iter(outside.rows(query).await?);
+        match then.iter().find(|it| !now.contains(it)) {
+            None => Ok(()),
+            Some(changed) => Err(Error::conflict(format_args!(
+                "the schema {} was changed meanwhile; try again",
+                printable(&changed.nspname)
+            ))),
+        }
     }
 
     pub(crate) async fn schema(&self, version: PostgresVersion) -> Result<Vec<Entry>> {

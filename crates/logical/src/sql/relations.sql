@@ -1,6 +1,9 @@
 -- The tables, sequences and materialized views that are no extension's, the largest first.
-SELECT c.oid::int8, c.oid::regclass::text AS name, c.relkind AS kind, c.relispopulated AS is_populated,
-    root.oid::int8 AS root, root.oid::regclass::text AS root_name,
+-- Names are those of the snapshot, as in pg_dump. A cast to regclass would give the present ones.
+SELECT c.oid::int8, c.reltype::int8 AS row_type, format('%I.%I', n.nspname, c.relname) AS name,
+    c.relkind AS kind, c.relispopulated AS is_populated, root.oid::int8 AS root,
+    (SELECT format('%I.%I', nspname, relname) FROM pg_class r JOIN pg_namespace s ON s.oid = relnamespace
+        WHERE r.oid = root.oid) AS root_name,
     ARRAY[n.nspname, c.relname] AS path,
     has_schema_privilege(n.oid, 'usage') AND has_table_privilege(c.oid, 'select') AS is_readable,
     row_security_active(c.oid) AS is_thinned,

@@ -1,6 +1,7 @@
 //! What a copy brings, and what it does not.
 
-use silt_testkit::{Cluster, postgres_program, run};
+use silt_logical::{Plan, Snapshot};
+use silt_testkit::{Cluster, postgres_program, run, until};
 
 use super::Hosted;
 
@@ -124,37 +125,84 @@ async fn a_branch_moves_to_a_newer_version_over_tls_with_its_locale() {
     assert!(back.failure().contains("cannot be copied into a tenant of 15"));
 }
 
-/// Runs `sql` on the source in the middle of a copy, and returns why that failed.
-async fn failure_after(sql: &str) -> String {
-    // With one session, `small` is read after `large`, whose load waits for the role `go`.
-    let schema = "create function waits() returns bool language plpgsql as $$ begin
-            while session_user = 'app' and not exists (select from pg_roles where rolname = 'go')
+/// Runs `before` on the source just before a copy reads `live.small`, and `during` while it stores
+/// what it has read. Returns why the copy failed.
+async fn failure_after(before: &str, during: &str) -> String {
+    // With one session, `small` is read after `large`. The load of each waits for a role of its name.
+    let schema = "create function waits(name) returns bool language plpgsql as $$ begin
+            while session_user = 'app' and not exists (select from pg_roles where rolname = $1)
             loop perform pg_sleep(0.05); end loop; return true; end $$;
-        create table large (id int check (waits())); insert into large select generate_series(1, 999);
-        create schema live; create table live.small as select 1 as id; analyze";
+        create table large (id int check (waits('large')));
+        insert into large select generate_series(1, 999);
+        create schema live; create table live.small (id int check (waits('small')));
+        insert into live.small values (1);
+        create schema next; create table next.small as select 2 as id limit 0;
+        analyze; insert into next.small values (2)";
     let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
     let meanwhile = async {
         let (_, loading) = super::sleeping_load(&cluster).await;
-        source.superuser.execute(sql).await;
+        source.superuser.execute(before).await;
         // The import may fail, and end this session, before the answer is here.
-        loading.try_rows("create role go").await.ok();
+        loading.try_rows("create role large").await.ok();
+        let stores = "select 1 from pg_stat_activity
+            where wait_event = 'PgSleep' and query like 'COPY live.small%'";
+        let is_storing = async || loading.try_rows(stores).await.is_ok_and(|it| !it.is_empty());
+        until("the import fails, or stores rows", is_storing).await;
+        source.superuser.execute(during).await;
+        loading.try_rows("create role small").await.ok();
+        std::future::pending().await
     };
     let import = source.import("--sessions 1");
-    tokio::join!(cluster.try_silt(&import), meanwhile).0.failure()
+    tokio::select! {
+        outcome = cluster.try_silt(&import) => outcome.failure(),
+        never = meanwhile => never,
+    }
 }
+
+/// Undoes itself when it is run again.
+const EXCHANGE: &str = "alter schema live rename to old; alter schema next rename to live;
+    alter schema old rename to next";
 
 #[tokio::test]
 async fn a_schema_that_is_swapped_meanwhile_fails_the_copy_and_never_empties_a_table() {
     let swap = "alter schema live rename to old;
         create schema live; create table live.small as table old.small";
-    let refusal = failure_after(swap).await;
+    let refusal = failure_after(swap, "").await;
     assert!(refusal.contains("live.small was renamed"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_schema_that_is_swapped_and_back_never_gives_a_table_the_rows_of_another() {
+    // So many changes make the reading session forget what the name meant when it read.
+    let back = format!(
+        "{EXCHANGE}; do $$ begin for n in 1..300 loop
+            execute format('create table next.t%s ()', n); end loop; end $$"
+    );
+    let refusal = failure_after(EXCHANGE, &back).await;
+    assert!(refusal.contains("live.small was renamed"), "{refusal}");
+}
+
+/// `pg_dump` would define the view over `next.items`.
+#[tokio::test]
+async fn a_schema_that_is_swapped_while_definitions_are_read_fails_the_copy() {
+    let schema = "create schema live create table items (id int);
+        create schema next create table items (id int); create view shown as table live.items";
+    let source = Hosted::with(schema).await;
+    for exchanges in [1, 2] {
+        let snapshot = Snapshot::take(source.url().parse().unwrap()).await.unwrap();
+        for _ in 0..exchanges {
+            source.superuser.execute(EXCHANGE).await;
+        }
+        let version = snapshot.version_for_copy(None).unwrap();
+        let refusal = Plan::new(snapshot, version, None).await.map(drop).unwrap_err();
+        assert!(refusal.to_string().contains("schema live was changed"), "{refusal}");
+    }
 }
 
 #[tokio::test]
 async fn a_session_that_is_ended_between_statements_says_why() {
     let end =
         "select pg_terminate_backend(pid, 60000) from pg_stat_activity where usename = 'reader'";
-    let refusal = failure_after(end).await;
+    let refusal = failure_after(end, "").await;
     assert!(refusal.contains("due to administrator command"), "{refusal}");
 }
