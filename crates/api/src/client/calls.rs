@@ -183,10 +183,15 @@ impl Client {
         self.call(Method::POST, &path, json(request)).await
     }
 
-    /// Replaces the branch by a new fork of the head of `with`.
-    pub async fn replace_branch(&self, tenant: &str, branch: &str, with: &str) -> Result<Branch> {
+    /// Replaces the branch by a new fork of another's head.
+    pub async fn replace_branch(
+        &self,
+        tenant: &str,
+        branch: &str,
+        request: &ReplaceBranch,
+    ) -> Result<Branch> {
         let path = ["tenants", tenant, "branches", branch, "replace"];
-        self.call(Method::POST, &path, json(&ReplaceBranch { with: with.into() })).await
+        self.call(Method::POST, &path, json(request)).await
     }
 
     pub async fn rotate_password(&self, tenant: &str, branch: &str) -> Result<Branch> {

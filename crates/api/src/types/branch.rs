@@ -131,6 +131,9 @@ pub struct CreateEmptyBranch {
 pub struct ReplaceBranch {
     /// Another branch of the same tenant.
     pub with: String,
+    /// Says that it was loaded with masked data, which tokens for the replaced branch may see.
+    #[serde(default)]
+    pub masked: bool,
 }
 
 /// Which of a branch's URLs to return.

@@ -156,7 +156,7 @@ pub(super) fn check_room_to_keep(path: BranchPath<'_>, timeline: &Timeline) -> R
     }
 }
 
-fn record_deletion(
+pub(super) fn record_deletion(
     transaction: &Transaction,
     branch: Branch,
     purge_at: Option<Timestamp>,

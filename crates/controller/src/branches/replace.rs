@@ -3,10 +3,12 @@
 
 use std::time::Duration;
 
-use silt_api::{CreateEmptyBranch, FIRST_BRANCH, check_branch_name};
-use silt_base::{Error, Result};
+use silt_api::{CreateEmptyBranch, FIRST_BRANCH, ReplaceBranch, check_branch_name};
+use silt_base::{Error, Lsn, Result};
 
 use super::change::record;
+use super::delete::record_deletion;
+use super::protection::check_unprotected;
 use super::{BranchPath, Branches, new_branch, put_branch, taken};
 use crate::history;
 use crate::rows::{Branch, Change, Receipt, RequestId, Safeguards, Sanitized, Timeline};
@@ -61,15 +63,15 @@ impl Branches {
         Ok(create.await?.0)
     }
 
-    /// Points `path` at a fork of the head of `with`. As after a reset, the old state of a branch
-    /// that was ever protected can be undeleted.
+    /// Points `path` at a fork of the head of another branch, and purges that if it was made empty. As
+    /// after a reset, the old state of a branch that was ever protected can be undeleted.
     pub async fn replace(
         &self,
         path: BranchPath<'_>,
-        with: &str,
+        wanted: &ReplaceBranch,
         request: RequestId,
     ) -> Result<Branch> {
-        let with = BranchPath { name: with, ..path };
+        let with = BranchPath { name: &wanted.with, ..path };
         if with.name == path.name {
             return Err(Error::invalid(format_args!("{path} cannot replace itself")));
         }
@@ -91,15 +93,23 @@ impl Branches {
             eras.inherit(&transaction, &child);
             let change =
                 Change::Replace { timeline: child.id, forked_at: head.position, keep_as: None };
-            // A new load has nothing of the tenant's past, so tokens for `branch` may follow it.
-            let branch = if other.safeguards.is_staging { branch } else { branch.rewound() };
-            record(&transaction, branch, change);
+            // Tokens for `branch` may follow only what is masked, and has nothing of the tenant's past.
+            let keeps_tokens = wanted.masked && other.safeguards.is_staging;
+            record(&transaction, if keeps_tokens { branch } else { branch.rewound() }, change);
+            if other.safeguards.is_staging {
+                check_unprotected(with, &other, "deleted")?;
+                record_deletion(&transaction, other, None, with.audit(request, "branch.delete"));
+                // The deletion would drop the half-loaded states too, but may finish after `change`.
+                transaction.put(&Timeline { horizon: Lsn::MAX, ..timeline });
+            }
             transaction.put(&Receipt::new(request));
             let detail = format_args!("with {} at {}", with.name, head.position);
             path.audit(request, "branch.replace").with_detail(detail).record(&transaction);
             Ok(())
         });
         begin.await?;
+        // If the purge cannot finish now, a task finishes it, and the replacement need not wait.
+        self.finish_change(path.tenant.facts.id, with.name).await.ok();
         self.get(path).await
     }
 }

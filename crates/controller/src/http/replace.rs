@@ -31,8 +31,8 @@ async fn create_empty_branch(
 }
 
 /// Replaces a branch, even a protected one, by a new fork of another's head. Its URL stays, and its
-/// old state can be undeleted if it was ever protected. Tokens for that one branch stay good only if
-/// the other was made empty. For operators.
+/// old state can be undeleted if it was ever protected. If the other was made empty, it is purged in
+/// the same step. Tokens for the one branch stay good only then, and only with `masked`. For operators.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/replace", tag = "branches",
     params(TenantName, BranchName), request_body = ReplaceBranch,
     responses((status = OK, body = Branch)))]
@@ -43,7 +43,7 @@ async fn replace_branch(
 ) -> Reply<Branch> {
     on.call.caller.require_operator()?;
     let request = on.call.request.with_body(&wanted);
-    let replace = || controller.branches.replace(on.path(), &wanted.with, request);
+    let replace = || controller.branches.replace(on.path(), &wanted, request);
     let branch = controller.rows.answer(request, replace).await?;
     Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
 }

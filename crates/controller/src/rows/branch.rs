@@ -58,8 +58,8 @@ pub struct Branch {
     /// leave itself a way back. No reset or restore brings a fork's state into its parent.
     #[serde(default)]
     pub has_superuser: bool,
-    /// How often it was reset, restored, rescued, or replaced by other than a new load. Each can bring
-    /// back data that had been masked.
+    /// How often it was reset, restored, rescued, or replaced by other than a masked load. Each can
+    /// bring back data that had been masked.
     #[serde(default)]
     pub rewinds: u32,
 }

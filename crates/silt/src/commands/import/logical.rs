@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
-use silt_api::{Client, CreateTenant, FIRST_BRANCH, StopCompute, Tenant};
+use silt_api::{Client, CreateTenant, FIRST_BRANCH, ReplaceBranch, StopCompute, Tenant};
 use silt_base::{Context, Error, PostgresVersion, Result};
 use silt_logical::{Masking, MaskingKey, Plan, Rules, Server, Snapshot};
 
@@ -24,7 +24,7 @@ pub struct Options {
     /// Mask rows by these rules, which `silt masking draft` begins; SILT_MASKING_KEY fixes the hashes
     #[arg(long, value_name = "FILE", group = "masked_or_not")]
     masking: Option<PathBuf>,
-    /// Mask nothing; a refresh has to say so
+    /// Mask nothing; a refresh has to say so, and tokens made with `--from main` then fork it no more
     #[arg(long, group = "masked_or_not")]
     unmasked: bool,
     /// Replace `main` of an existing tenant, under the same URL, once the copy is whole
@@ -110,14 +110,14 @@ impl Options {
                  on without them with --partial:{list}"
             )));
         }
-        // Purging the branch afterwards takes the moments of the load out of `main`'s past.
         let load = on_empty_branch(client, tenant, stop, async |branch, target| {
             let mut progress = Progress::new("Copying");
             let report = |done, total| progress.report(done, total);
             plan.load(target, self.sessions.unwrap_or(SESSIONS), report).await?;
             // Only a clean stop saves the rows of unlogged tables.
             client.stop_compute(tenant, branch, StopCompute::default()).await?;
-            client.replace_branch(tenant, FIRST_BRANCH, branch).await.map(drop)
+            let wanted = ReplaceBranch { with: branch.into(), masked: self.masking.is_some() };
+            client.replace_branch(tenant, FIRST_BRANCH, &wanted).await.map(drop)
         });
         load.await
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use silt_api::{Client, CreateEmptyBranch, UpdateBranch, UrlQuery};
-use silt_base::Result;
+use silt_base::{ErrorKind, Result};
 use silt_logical::Target;
 
 use crate::interruption::StopRequests;
@@ -11,7 +11,7 @@ use crate::interruption::StopRequests;
 /// If this process is killed, the branch expires after so long.
 const TIME_TO_LIVE: Duration = Duration::from_secs(3600);
 
-/// Gives `work` the name and the URLs of a new, empty branch, and then purges that.
+/// Gives `work` the name and the URLs of a new, empty branch, and then purges that if it is left.
 pub async fn on_empty_branch(
     client: &Client,
     tenant: &str,
@@ -39,6 +39,7 @@ pub async fn on_empty_branch(
     };
     if let Err(error) = client.remove_branch(tenant, name, true).await
         && outcome.is_ok()
+        && error.kind() != ErrorKind::NotFound
     {
         eprintln!("warning: {tenant}/{name} stays until it expires: {error}");
     }

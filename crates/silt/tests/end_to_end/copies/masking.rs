@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use silt_api::CreateBranch;
 use silt_testkit::{Cluster, Outcome, files_under, run};
 
 use super::Hosted;
@@ -81,6 +82,26 @@ async fn every_file_of_the_cluster_lacks_the_originals() {
     search("running");
     cluster.silt("compute stop shop/main").await;
     search("stopped");
+}
+
+#[tokio::test]
+async fn a_token_for_main_follows_a_masked_refresh_and_no_unmasked_one() {
+    let schema = "create table users as select 'hunter' as name";
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    let rules = "[public.users]\nname = 'hash'";
+    import(&cluster, &source, rules, "").await.success();
+    let token = cluster.silt("token create --tenant shop --forks-only --from main").await;
+    let job = cluster.api().await.with_token(Some(&token));
+    let fork = async |name| job.create_branch("shop", &CreateBranch::fork(name, "main")).await;
+
+    import(&cluster, &source, rules, "--refresh").await.success();
+    fork("masked").await.unwrap();
+
+    cluster.silt(&source.import("--refresh --unmasked")).await;
+    let reset = job.reset_branch("shop", "masked").await;
+    for refusal in [fork("unmasked").await.unwrap_err(), reset.unwrap_err()] {
+        assert!(refusal.to_string().contains("make a new token"), "{refusal}");
+    }
 }
 
 #[tokio::test]

@@ -16,7 +16,7 @@ async fn a_refresh_under_load_is_one_moment_and_no_fork_sees_half_of_it() {
     cluster.silt(&source.import("")).await;
     cluster.silt("branch create shop/older").await;
     let url = cluster.url("shop/main").await;
-    let token = cluster.silt("token create --tenant shop --forks-only --from main").await;
+    let token = cluster.silt("token create --tenant shop --forks-only").await;
     let whole = "select count(*), sum(amount) + (select count(*) from there) from here";
 
     let transfers = async {
@@ -100,6 +100,27 @@ async fn a_refresh_that_fails_or_is_stopped_leaves_main_as_it_was() {
     assert_eq!(api.all_branches("shop", "").await.unwrap().len(), 1);
 }
 
+/// As when an import is killed just after it has asked for the replacement.
+#[tokio::test]
+async fn the_replacement_itself_takes_the_load_out_of_the_past_of_main() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    let (api, wanted) = (cluster.api().await, silt_api::CreateEmptyBranch { ttl_seconds: None });
+    api.create_empty_branch("shop", "load", &wanted).await.unwrap();
+    let load = cluster.connect("shop/load").await;
+    load.execute("create table items as select 1 as id").await;
+    let midway = cluster.silt("lsn shop/load").await;
+    load.execute("insert into items values (2)").await;
+
+    let wanted = silt_api::ReplaceBranch { with: "load".into(), masked: false };
+    api.replace_branch("shop", "main", &wanted).await.unwrap();
+    let refusal =
+        cluster.try_silt(&format!("branch create shop/half --at {midway}")).await.failure();
+    assert!(refusal.contains("not kept"), "{refusal}");
+    assert_eq!(cluster.connect("shop/main").await.rows("table items").await, ["1", "2"]);
+    assert_eq!(api.all_branches("shop", "").await.unwrap().len(), 1);
+}
+
 #[tokio::test]
 async fn a_fork_in_which_app_is_a_superuser_cannot_replace_main() {
     let cluster = Cluster::start().await;
@@ -108,6 +129,7 @@ async fn a_fork_in_which_app_is_a_superuser_cannot_replace_main() {
     {
         cluster.silt(line).await;
     }
-    let refusal = cluster.api().await.replace_branch("shop", "main", "pr").await.unwrap_err();
+    let wanted = silt_api::ReplaceBranch { with: "pr".into(), masked: false };
+    let refusal = cluster.api().await.replace_branch("shop", "main", &wanted).await.unwrap_err();
     assert!(refusal.to_string().contains("is a superuser"), "{refusal}");
 }
