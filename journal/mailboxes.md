@@ -67,3 +67,17 @@ and threads changed processor 34 to 45 times, where they had 850 to 2,600. A fir
   Tenants and their branches share them as they do a controller's connections. Before that, 16 busy forks could take all.
 - The threads run at the host's priority, as the blocking pool's did, and their time is not charged to the compute.
 - A scan's pages are copied on the backend's processor, one `pread` each. A hint still takes two context switches.
+
+## Why the threads are not charged to their compute
+
+These were weighed by reading, and none was built.
+
+| Way | Trouble |
+|---|---|
+| Move the thread into the compute's CPU control group | Only v1 can. Under v2 a process's threads stay within one group that limits memory |
+| Give the thread its fork's niceness | Under v2 that ranks it only among the host's threads, whose group outweighs every compute |
+| Meter the thread's time, and pause it | A compute has a weight and no quota, so there is no rate to hold it to. It would be slowed on an idle machine too |
+
+The first two would also slow others' cached reads: the thread takes the lock on its parent's cached versions, which all forks of that parent need,
+and would wait for a processor while it held that. And a compute can ask on its channel instead, where the host's runtime does the same work.
+Charging it all takes the compute reading the cache itself, which is the last of the options above.
