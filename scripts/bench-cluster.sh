@@ -182,11 +182,12 @@ bench() {
     ((SECONDS < 120)) || fail "Not all of the $nodes nodes are up."
     sleep 1
   done
-  # A benchmark that fails is a result too.
+  # A benchmark that fails is a result too, so its report is printed first.
   report=$("$BENCH" --json bench "$@") || status=$?
   jq --compact-output --arg commit "${COMMIT:-unknown}" --arg command "$*" --argjson status $status \
     --arg machine "$(hosts control acceptors pageservers compute objects | wc -l) machines" \
     '{$commit, $command, $machine, $status, report: .}' <<<"${report:-null}"
+  return $status
 }
 
 case ${1:-} in

@@ -27,8 +27,9 @@ if [ -n "$OBJECT_LATENCY" ]; then
 fi
 "$SILT" up --detach >&2
 
-# A benchmark that fails is a result too.
+# A benchmark that fails is a result too, so its report is printed first.
 status=0
 report=$("$BENCH" --json bench "$@" | tr -d '\n' | tr -s ' ') || status=$?
 printf '{"commit": "%s", "command": "%s", "machine": "%s", "status": %d, "report": %s}\n' \
   "$COMMIT" "$*" "$(nproc) cores, $processor" "$status" "${report:-null}"
+exit $status
