@@ -189,6 +189,10 @@ impl Branch {
         self.api.compute(&self.tenant, &self.name).await
     }
 
+    pub async fn compute_without_retries(&self) -> Result<Compute> {
+        self.api.retrying_for(Duration::ZERO).compute(&self.tenant, &self.name).await
+    }
+
     pub async fn stop_compute(&self) -> Result<()> {
         self.api.stop_compute(&self.tenant, &self.name, StopCompute::default()).await
     }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use humantime::parse_duration;
-use silt_base::{Context, Error, Result};
+use silt_api::{Node, NodeRole};
+use silt_base::{Context, Error, NodeName, Result};
 use tokio::time::sleep_until;
 
 use super::plan::{Kind, Plan};
@@ -44,6 +45,8 @@ struct Period {
     struck: Instant,
     ended: Instant,
     machines: Vec<String>,
+    /// The compute hosts on them.
+    hosts: Vec<NodeName>,
 }
 
 /// A run, with its answers checked.
@@ -72,9 +75,10 @@ pub async fn run(cluster: &Cluster, options: Options, mut job: super::Options) -
     tokio::time::sleep(job.quiet).await;
     let records_per_second = tenants.records_per_second().await;
 
+    let nodes = cluster.api.nodes().await?;
     let start = Instant::now();
     let (finished, periods) =
-        tokio::join!(super::launch(&runs, start), strike_each(script, &options, start));
+        tokio::join!(super::launch(&runs, start), strike_each(script, &options, &nodes, start));
     let (periods, mut report) = (periods?, Report::new("failover"));
     if let Err(error) = tenants.stop_primaries().await {
         report.problem(error.context("a primary failed"));
@@ -97,9 +101,21 @@ pub async fn run(cluster: &Cluster, options: Options, mut job: super::Options) -
     Ok(report)
 }
 
-async fn strike_each(script: &Path, options: &Options, start: Instant) -> Result<Vec<Period>> {
+async fn strike_each(
+    script: &Path,
+    options: &Options,
+    nodes: &[Node],
+    start: Instant,
+) -> Result<Vec<Period>> {
     let mut ended = start + options.recovery;
-    let calm = Period { name: "calm".into(), began: start, struck: start, ended, machines: vec![] };
+    let calm = Period {
+        name: "calm".into(),
+        began: start,
+        struck: start,
+        ended,
+        machines: vec![],
+        hosts: vec![],
+    };
     let mut periods = vec![calm];
     for (index, name) in options.faults.iter().enumerate() {
         let began = ended;
@@ -115,7 +131,12 @@ async fn strike_each(script: &Path, options: &Options, start: Instant) -> Result
             0 => name.clone(),
             earlier => format!("{name}:{}", earlier + 1),
         };
-        periods.push(Period { name, began, struck, ended, machines });
+        let is_hit = |node: &&Node| {
+            node.role == NodeRole::Compute
+                && machines.iter().any(|it| node.address.starts_with(&format!("{it}:")))
+        };
+        let hosts = nodes.iter().filter(is_hit).map(|node| node.name).collect();
+        periods.push(Period { name, began, struck, ended, machines, hosts });
     }
     sleep_until(ended.into()).await;
     Ok(periods)
@@ -194,11 +215,40 @@ impl Checked<'_> {
         periods.iter().rposition(|period| period.began <= ended).unwrap_or(0)
     }
 
-    /// Whether it had its URL before the fault, and that led to a machine that was hit.
+    /// Whether it had its URL before the fault, and that led to a machine that was hit. A fork's
+    /// compute starts before its URL is returned, and need not be beside the first gateway. So a run
+    /// that was under way and has failed also counts if the cluster says that its compute was there.
     fn was_on_a_machine_of(&self, period: &Period) -> bool {
-        self.run.trace.lock().forked.as_ref().is_some_and(|(forked, url)| {
+        let trace = self.run.trace.lock();
+        let was_led_there = trace.forked.as_ref().is_some_and(|(forked, branch)| {
             *forked <= period.struck
-                && period.machines.iter().any(|machine| url.contains(&format!("@{machine}:")))
-        })
+                && period.machines.iter().any(|it| branch.url.contains(&format!("@{it}:")))
+        });
+        let ran_there = trace.host.as_ref().is_some_and(|host| is_among(host, &period.hosts));
+        was_led_there || self.outcome.is_err() && self.due <= period.struck && ran_there
+    }
+}
+
+fn is_among(answer: &Result<NodeName>, hosts: &[NodeName]) -> bool {
+    match answer {
+        Ok(host) => hosts.contains(host),
+        Err(error) => error
+            .to_string()
+            .split([' ', ':'])
+            .any(|word| hosts.iter().any(|it| it.as_str() == word)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_compute_was_on_a_host_only_if_the_answer_names_that_very_host() {
+        let hit = ["compute-1".parse().unwrap()];
+        let says = |text: &str| is_among(&Err(Error::unavailable(text)), &hit);
+        assert!(is_among(&Ok(hit[0]), &hit) && !is_among(&"compute-2".parse(), &hit));
+        assert!(says("compute-1 is down") && says("compute-1: connection failed: no answer"));
+        assert!(!says("compute-12 is down") && !says("shop/pr-1 is asleep"));
     }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use silt_api::Compute;
-use silt_base::{Error, Result};
+use silt_base::{Error, NodeName, Result};
 
 use super::plan::PlannedRun;
 use super::tenants::Tenant;
@@ -26,8 +26,10 @@ pub struct Run {
 /// What is known of a run even if it fails.
 #[derive(Default)]
 pub struct Trace {
-    /// When it had its branch, and that one's URL.
-    pub forked: Option<(Instant, String)>,
+    /// When it had its branch.
+    pub forked: Option<(Instant, Branch)>,
+    /// Its compute's host after the tests, or else after its failure. An error names a silent one.
+    pub host: Option<Result<NodeName>>,
     pub ended: Option<Instant>,
 }
 
@@ -74,7 +76,7 @@ impl Run {
             let (branch, expected) = self.fork().await?;
             counts.end_step("fork", 1).await?;
             let forked = Instant::now();
-            self.trace.lock().forked = Some((forked, branch.url.clone()));
+            self.trace.lock().forked = Some((forked, branch.clone()));
             let session = branch.connect().await?;
             let connect_time = forked.elapsed();
             counts.end_step("connect", 1).await?;
@@ -84,7 +86,7 @@ impl Run {
                 session.text(LONE_COMMIT).await?;
                 counts.end_step("commit", 1).await?;
             }
-            let compute = branch.compute().await.ok();
+            let compute = self.find_compute().await;
             let outcome = self.planned.script.audit(&session, outcome).await?;
             let is_new = !matches!(self.source, Source::Existing(..));
             let pages_read = Some(session.pages_read().await?).filter(|_| is_new);
@@ -109,7 +111,18 @@ impl Run {
         let late = |_| Error::unavailable(format_args!("it did not end within {TIME_LIMIT:?}"));
         let outcome = tokio::time::timeout(TIME_LIMIT, steps).await;
         self.trace.lock().ended = Some(Instant::now());
-        outcome.map_err(late)?
+        let outcome = outcome.map_err(late)?;
+        if outcome.is_err() {
+            self.find_compute().await;
+        }
+        outcome
+    }
+
+    async fn find_compute(&self) -> Option<Compute> {
+        let (_, branch) = self.trace.lock().forked.clone()?;
+        let compute = branch.compute_without_retries().await;
+        self.trace.lock().host.get_or_insert_with(|| compute.clone().map(|it| it.host));
+        compute.ok()
     }
 
     async fn fork(&self) -> Result<(Branch, Expected)> {
