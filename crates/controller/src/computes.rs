@@ -240,6 +240,12 @@ impl Computes {
         self.nodes.unless_down(compute.host, host.stop(compute.id, true)).await
     }
 
+    /// Returns the compute if it has started after all, and otherwise makes sure that it never will.
+    pub async fn cancel_start(&self, compute: &Compute) -> Result<Option<ComputeInfo>> {
+        let host = self.host(compute).with_timeout(PROMPT_ANSWER);
+        self.nodes.unless_down(compute.host, host.cancel_start(compute.id)).await
+    }
+
     /// Ends the lease. A compute that still runs is told to stop by the answer to its next report.
     pub async fn record_gone(&self, compute: &Compute) -> Result<()> {
         self.rows.transact(|transaction| async move { remove(&transaction, compute).await }).await

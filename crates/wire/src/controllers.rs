@@ -127,10 +127,12 @@ impl Controllers {
         mut is_serving: watch::Receiver<bool>,
         describe: &impl Fn(bool) -> Heartbeat,
     ) {
-        let peer = Peer::At(self.addresses[index].clone());
-        let caller = self.dialer.caller_of_any(vec![peer], control::PROTOCOL);
-        let controller = control::Client(caller).with_timeout(HEARTBEAT_TIMEOUT);
-        let mut known_directory = None;
+        let connect = || {
+            let peer = Peer::At(self.addresses[index].clone());
+            let caller = self.dialer.caller_of_any(vec![peer], control::PROTOCOL);
+            control::Client(caller).with_timeout(HEARTBEAT_TIMEOUT)
+        };
+        let (mut controller, mut known_directory) = (connect(), None);
         loop {
             let heartbeat = describe(*is_serving.borrow_and_update());
             let answer = self.time(index, controller.heartbeat(heartbeat, known_directory)).await;
@@ -148,6 +150,9 @@ impl Controllers {
                 Err(error) => {
                     tracing::debug!(%error, "a controller missed a heartbeat");
                     self.client.0.suspect(index, true);
+                    // TCP's back-off would keep the old connections silent after the link has healed.
+                    controller = connect();
+                    self.client.0.reconnect(index);
                     self.verdicts.lock().remove(&index);
                     self.drains.lock().remove(&index);
                     RETRY_PAUSE
@@ -179,5 +184,33 @@ impl Controllers {
         if let Some(id) = reply.cluster_id {
             self.cluster_id.send_if_modified(|known| known.replace(id) != Some(id));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::security::ClusterSecrets;
+    use crate::{Incoming, Node, NodeOptions};
+
+    #[tokio::test]
+    async fn a_connection_that_leaves_a_heartbeat_unanswered_is_replaced() {
+        let (secrets, dir) = (ClusterSecrets::generate(&[]).unwrap(), tempfile::tempdir().unwrap());
+        let start = |role, name: &str, controllers| {
+            let place = NodeOptions::on_loopback(name.parse().unwrap(), dir.path().join(name));
+            Node::start(role, NodeOptions { controllers, ..place }, secrets.of(role)).unwrap()
+        };
+        let controller = start(Role::Controller, "controller", Vec::new());
+        let gateway = start(Role::Gateway, "gateway", vec![controller.address().into()]);
+        let (accepted, mut connections) = tokio::sync::mpsc::unbounded_channel();
+        let keep = move |incoming: Incoming| {
+            accepted.send(incoming).ok();
+            async {}
+        };
+        tokio::spawn(async move { controller.serve(keep).await });
+        tokio::spawn(async move { gateway.serve(|_| async {}).await });
+
+        let _open_but_silent = connections.recv().await;
+        timeout(Duration::from_secs(100), connections.recv()).await.expect("it keeps the old one");
     }
 }

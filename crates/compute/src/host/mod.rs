@@ -259,6 +259,22 @@ impl compute::Service for Calls {
         entry.loss.get().filter(|_| !kill).cloned().map_or(Ok(()), Err)
     }
 
+    async fn cancel_start(&self, caller: &Principal, id: ComputeId) -> Result<Option<ComputeInfo>> {
+        caller.require(&[Role::Controller])?;
+        let reason = Error::unavailable("its start was cancelled");
+        let entry = self.0.roster.lock().find_or_bar(id, &reason);
+        let Some(entry) = entry else { return Ok(None) };
+        // Only the first outcome counts, so no client gets in between this and the kill.
+        entry.announce(Err(reason.clone()));
+        if let Some(compute) = entry.compute()
+            && compute.termination().check().and(entry.closing.check()).is_ok()
+        {
+            return Ok(Some(compute.info()));
+        }
+        entry.stop(reason, true).await;
+        Ok(None)
+    }
+
     async fn kill_writers(&self, caller: &Principal, timeline: TimelineId) -> Result<()> {
         caller.require(&[Role::Controller])?;
         let mut writers = Vec::from_iter(self.0.roster.lock().entries.values().cloned());

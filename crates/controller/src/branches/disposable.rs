@@ -4,7 +4,10 @@
 //! timeline the election sees to that. A reset, a restore, a rescue and an undelete continue the
 //! branch on another timeline, and must check here.
 
+use std::sync::Arc;
+
 use silt_base::{Error, Result, Term};
+use silt_consensus::Claim;
 use silt_log_client::Head;
 
 use super::change::discard;
@@ -31,6 +34,20 @@ impl Branches {
             return Ok(Term(0));
         }
         self.computes.end_holder(&claim).await.map(|()| claim.term)
+    }
+
+    /// Makes room for a successor of a compute whose host does not answer. A sole writer can have
+    /// none, and its run may still go on. So it keeps its lease, and its claim is returned.
+    pub(super) async fn end_lease_unheard(&self, compute: &Compute) -> Result<Option<Arc<Claim>>> {
+        if compute.is_disposable
+            && let Some(timeline) = self.rows.get(&Timeline::at(compute.timeline)).await?
+            && let Some(claim) = Box::pin(self.history.log(&timeline).known_claim()).await
+            && claim.holder.compute == compute.id
+            && !self.computes.is_declared_off(claim.holder).await?
+        {
+            return Ok(Some(claim));
+        }
+        self.computes.record_gone(compute).await.map(|()| None)
     }
 
     /// Keeps a change from being recorded that [`Self::end_sole_writer`] would hold up.

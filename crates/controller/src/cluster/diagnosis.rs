@@ -159,7 +159,8 @@ fn cut_off_from(
     }
     let severity = match missed.iter().filter(|it| it.severity() > Severity::Doubtful).count() {
         lasting if lasting <= tolerated => Severity::Doubtful,
-        lasting if 2 * lasting > all => Severity::Broken,
+        // A node that is just back from a partition still reports the pings that it lost in it.
+        lasting if 2 * lasting > all && node.is_steady() => Severity::Broken,
         _ => Severity::Degraded,
     };
     let reason = format_args!("it cannot reach {} of {all} {role} nodes; {first}", missed.len());

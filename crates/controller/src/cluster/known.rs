@@ -14,7 +14,7 @@ use crate::rows::Node;
 const BUSY_MARGIN_PERCENT: u8 = 15;
 /// A node that has been silent for longer may be dead, and its peers are not blamed for missing it.
 /// That is less than the 2 s after which a link counts as broken, less one ping's interval.
-const PROMPT_WITHIN: Duration = Duration::from_millis(1250);
+pub(super) const PROMPT_WITHIN: Duration = Duration::from_millis(1250);
 /// Nor are they blamed until they have had this long to reconnect.
 const STEADY_AFTER: Duration = Duration::from_secs(5);
 /// How long a host is broken before its disposable forks are given up.

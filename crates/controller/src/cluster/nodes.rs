@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use silt_api::Timestamp;
@@ -82,6 +82,9 @@ impl Nodes {
         let row = rows::Node::heard(before, heartbeat, Timestamp::now());
         let news = (before != Some(&row)).then(|| entry(&row));
         let left = before.and_then(rows::Node::member).filter(|it| Some(*it) != row.member());
+        if roster.get(heartbeat.name).is_some_and(Known::is_silent) {
+            self.dialer.reconnect(heartbeat.name);
+        }
         roster.hear(row, heartbeat);
         drop(roster);
         if let Some(left) = left {
@@ -163,10 +166,11 @@ impl Nodes {
     }
 
     pub async fn keep_time(&self, node: &silt_wire::Node) {
-        let mut was_cut_off = false;
+        let (mut was_cut_off, mut ticked_at) = (false, Instant::now());
         loop {
             tokio::time::sleep(TICK).await;
             let mut roster = self.roster();
+            roster.note_gap(std::mem::replace(&mut ticked_at, Instant::now()).elapsed());
             for (node, verdict) in roster.tick(TICK) {
                 match verdict {
                     Some(Verdict { severity, reason }) => {

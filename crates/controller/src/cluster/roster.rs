@@ -12,6 +12,7 @@ use silt_wire::Role;
 use silt_wire::protocol::control::Heartbeat;
 
 use super::diagnosis;
+use super::known::PROMPT_WITHIN;
 pub use super::known::{Health, Known, Verdict};
 use crate::rows::Node;
 
@@ -182,6 +183,14 @@ impl Roster {
                 (node.is_serving, node.health) = (None, Health::Down);
                 node.absence = node.absence.max(node.silence.saturating_sub(elapsed));
             });
+        }
+    }
+
+    /// Takes in how long this controller has really gone without a tick. If it stood still, it has
+    /// missed who else did, and would blame those for the pings that they left unanswered meanwhile.
+    pub fn note_gap(&mut self, gap: Duration) {
+        if gap >= PROMPT_WITHIN {
+            self.nodes.values_mut().for_each(|node| node.prompt_for = Duration::ZERO);
         }
     }
 

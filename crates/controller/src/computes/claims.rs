@@ -65,9 +65,13 @@ impl Computes {
         Ok(())
     }
 
+    pub async fn is_declared_off(&self, holder: ClaimHolder) -> Result<bool> {
+        Ok(self.rows.get(&EndedBoot::at(holder.host, holder.boot)).await?.is_some())
+    }
+
     async fn ask_for(&self, holder: ClaimHolder, kill: bool) -> Result<()> {
         let ClaimHolder { host, boot, .. } = holder;
-        if self.rows.get(&EndedBoot::at(host, boot)).await?.is_some() {
+        if self.is_declared_off(holder).await? {
             return Ok(());
         }
         let client = compute::Client::new(&self.dialer, host);

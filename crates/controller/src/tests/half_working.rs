@@ -21,7 +21,7 @@ const HOST: (Role, &str) = (Role::Compute, "host");
 const SERVER: (Role, &str) = (Role::PageServer, "first");
 
 impl Fixture {
-    async fn with_a_compute() -> Self {
+    pub async fn with_a_compute() -> Self {
         let fixture = Self::new().await;
         fixture.pass(1, &[HOST], &[]);
         let compute = Compute {
@@ -52,7 +52,7 @@ impl Fixture {
         }
     }
 
-    async fn has_lease(&self) -> bool {
+    pub async fn has_lease(&self) -> bool {
         self.controller.computes.writer(self.main.id).await.unwrap().is_some()
     }
 

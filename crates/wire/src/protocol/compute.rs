@@ -138,6 +138,10 @@ crate::service! {
 
     /// Ends what `awaits_announcement` holds back, and then answers as `inspect` does.
     fn admit_clients(id: ComputeId) -> ComputeInfo;
+
+    /// Kills a compute that is still starting, or bars its start. One that has started may have
+    /// clients, so it is left running and described.
+    fn cancel_start(id: ComputeId) -> Option<ComputeInfo>;
 }
 
 /// A gateway's connection to one Postgres backend.

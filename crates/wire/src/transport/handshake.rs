@@ -184,6 +184,12 @@ impl Dialer {
         self.callers.lock().entry((node, protocol)).or_insert_with(open).clone()
     }
 
+    /// Has later callers open new connections to `node`. After a partition, TCP's back-off keeps an
+    /// old one silent for seconds more. Calls under way go on.
+    pub fn reconnect(&self, node: NodeName) {
+        self.callers.lock().retain(|(to, _), _| *to != node);
+    }
+
     pub(crate) fn caller_of_any(&self, peers: Vec<Peer>, protocol: Protocol) -> Caller {
         Caller::new(self.identity.clone(), peers, protocol)
     }

@@ -112,8 +112,8 @@ impl Waker {
         if !host_answers.await.map_err(Error::internal)?
             && self.has_other_host(Some(tenant.facts.postgres), &[compute.host])
         {
-            // It has not been told of this compute, so nothing ties the fork to it.
-            self.computes.record_gone(&compute).await?;
+            // Nothing ties the fork to it, unless a repeat of this request has got further.
+            self.branches.end_lease_unheard(&compute).await?;
             return Ok((branch, None));
         }
         // So the answer and the announcement share one raise.

@@ -110,13 +110,15 @@ impl Waker {
         }
         // A host that misses one call may be serving clients, so it is given until it is lost.
         let is_unknown = error.kind() == ErrorKind::NotFound;
-        if self.computes.has_lost_host(compute)
-            || is_unknown && self.computes.seems_restarted(compute)
-        {
+        let is_lost = self.computes.has_lost_host(compute);
+        if is_unknown && (is_lost || self.computes.seems_restarted(compute)) {
             self.computes.record_gone(compute).await?;
         } else if is_unknown {
             return self.join(branch, compute, may_decline).await;
-        } else {
+        } else if !is_lost {
+            tokio::time::sleep(PAUSE).await;
+        } else if let Some(claim) = self.branches.end_lease_unheard(compute).await? {
+            self.computes.check_holder(&claim).await?;
             tokio::time::sleep(PAUSE).await;
         }
         Ok(Attempt::Again(error))
@@ -169,10 +171,15 @@ impl Waker {
             Ok(info) => return Ok(Attempt::Running(info)),
             Err(error) => error,
         };
-        let host_answers = self.computes.kill(compute).await.is_ok();
-        // Another controller may have joined this start, and succeeded.
-        if host_answers || !self.nodes.is_reached_by_another_controller(compute.host) {
+        // Only the answer may be lost, or another controller may have joined this start and succeeded.
+        let host_answers = match self.computes.cancel_start(compute).await {
+            Ok(Some(info)) => return Ok(Attempt::Running(info)),
+            answer => answer.is_ok(),
+        };
+        if host_answers {
             self.computes.record_gone(compute).await?;
+        } else if !self.nodes.is_reached_by_another_controller(compute.host) {
+            self.branches.end_lease_unheard(compute).await?;
         }
         Ok(match error.kind() {
             _ if !host_answers => Attempt::Elsewhere(error),

@@ -122,6 +122,25 @@ fn hosts_are_not_blamed_for_acceptors_that_die_or_have_just_returned() {
 }
 
 #[test]
+fn a_host_that_is_back_from_a_partition_is_not_broken_by_the_pings_that_it_lost() {
+    let mut scene = Scene::new();
+    scene.silent.push("h1");
+    scene.cut("h1", &["a1", "a2", "a3"]).after(seconds(20));
+    scene.silent.clear();
+    assert_eq!(scene.after(seconds(3)), only("h1", Health::Degraded));
+    assert_eq!(scene.after(seconds(3)), only("h1", Health::Broken), "by now they are new ones");
+}
+
+#[test]
+fn a_controller_that_stood_still_beside_a_host_does_not_blame_it_for_that_time() {
+    let mut scene = Scene::new();
+    scene.failing.extend(["g1", "g2"].map(|it| (it, Check::Peer(name("h1")), seconds(6))));
+    scene.roster.note_gap(seconds(6));
+    assert_eq!((scene.after(seconds(3)), scene.changes), (vec![], 0));
+    assert_eq!(scene.after(seconds(3)), only("h1", Health::Broken));
+}
+
+#[test]
 fn the_last_host_is_let_back_in() {
     let mut scene = Scene::new();
     assert_eq!(scene.fail("h1", Check::Disk).after(seconds(5)), only("h1", Health::Degraded));

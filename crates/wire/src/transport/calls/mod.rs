@@ -71,6 +71,13 @@ impl Caller {
         });
     }
 
+    /// Has later calls to the peer at `index` open a new connection, unless one is being opened.
+    pub(crate) fn reconnect(&self, index: usize) {
+        if let Ok(mut slot) = self.route.peers[index].1.try_lock() {
+            *slot = None;
+        }
+    }
+
     pub(crate) fn suspects_all(&self) -> bool {
         self.route.suspects.borrow().len() == self.route.peers.len()
     }

@@ -101,6 +101,17 @@ async fn it_answers_on_a_frozen_host_and_gets_no_successor_until_that_is_back() 
 }
 
 #[tokio::test]
+async fn a_login_while_its_host_counts_as_down_does_not_end_its_run() {
+    let (Freeze { cluster, host }, session) = Freeze::frozen_disposable().await;
+    let refusal = Session::try_connect(&cluster.url("shop/run").await).await.err().unwrap();
+    assert!(refusal.contains("is disposable"), "{refusal}");
+    cluster.resume_node(&host);
+    let api = cluster.api().await;
+    until("its compute is shown", async || api.compute("shop", "run").await.is_ok()).await;
+    assert_eq!(session.number("update rows set n = n + 1 returning n").await, 8);
+}
+
+#[tokio::test]
 async fn neither_an_ended_lease_nor_a_removed_node_frees_it_but_an_operator_does() {
     let (freeze, _session) = Freeze::frozen_disposable().await;
     let cluster = &freeze.cluster;
