@@ -18,7 +18,7 @@ use crate::tokens::Certainty;
 /// From a row's key to the end of its value, in etcd's file.
 const RECORD_BYTES_MAX: usize = 500;
 
-async fn until_it_serves(member: &Etcd) {
+pub async fn until_it_serves(member: &Etcd) {
     let endpoints = vec![member.url().to_owned()];
     let options = EtcdOptions { endpoints, namespace: String::new(), tls: None };
     let alone = Catalog::etcd(options).await.unwrap();

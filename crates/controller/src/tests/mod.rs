@@ -18,6 +18,7 @@ mod restores;
 mod safeguards;
 mod second_opinions;
 mod shared_raises;
+mod slow_reads;
 mod snapshots;
 mod stand_ins;
 mod stored_names;

@@ -46,22 +46,33 @@ impl CatalogRollbackGuard {
         }
     }
 
-    async fn observe(&self) -> Result<(Option<Appointment>, Raises)> {
-        self.observe_with(&mut *self.seen.lock().await).await
+    /// Holds up no raise: its read starts over whenever any controller raises, for seconds if the
+    /// catalog is slow. What it has read is noted only if nothing newer can have been noted meanwhile.
+    pub(crate) async fn observe(&self) -> Result<Option<Appointment>> {
+        let Seen { last_raise, readings, .. } = *self.seen.lock().await;
+        let (appointment, raises) = self.read_appointment().await?;
+        let mut seen = self.seen.lock().await;
+        check_raises(&raises, last_raise.iter(), seen.edition)?;
+        if seen.readings == readings {
+            self.note_reading(&mut seen, appointment.as_ref(), &raises);
+        }
+        Ok(appointment)
     }
 
-    async fn observe_with(&self, seen: &mut Seen) -> Result<(Option<Appointment>, Raises)> {
+    async fn read_appointment(&self) -> Result<(Option<Appointment>, Raises)> {
         let rows = self.rows.speculative();
         let read = rows.transact(|transaction| async move {
             let keys = (Key::<Appointment>::all(), Key::<Raises>::all());
             tokio::try_join!(transaction.get(&keys.0), transaction.get(&keys.1))
         });
         let (appointment, raises) = read.await?;
-        let raises = raises.unwrap_or_default();
-        check_raises(&raises, seen.last_raise.iter(), seen.edition)?;
+        Ok((appointment, raises.unwrap_or_default()))
+    }
+
+    fn note_reading(&self, seen: &mut Seen, appointment: Option<&Appointment>, raises: &Raises) {
+        seen.readings += 1;
         seen.last_raise = raises.newest().or(seen.last_raise);
-        self.note_appointment(appointment.as_ref());
-        Ok((appointment, raises))
+        self.note_appointment(appointment);
     }
 
     pub(super) fn note_appointment(&self, found: Option<&Appointment>) {
@@ -81,7 +92,10 @@ impl CatalogRollbackGuard {
     /// If they are silent, the catalog passes, but is not vouched for.
     pub(super) async fn ask_witnesses(&self, seen: &mut Seen) -> Result<()> {
         let Some(witnesses) = &self.witnesses else { return Ok(()) };
-        let (Some(appointment), raises) = self.observe_with(seen).await? else { return Ok(()) };
+        let (appointment, raises) = self.read_appointment().await?;
+        check_raises(&raises, seen.last_raise.iter(), seen.edition)?;
+        self.note_reading(seen, appointment.as_ref(), &raises);
+        let Some(appointment) = appointment else { return Ok(()) };
         let mark = CatalogMark { generation: appointment.generation, raises };
         let refusals = witnesses.ask(&appointment, &mark).await.err().unwrap_or_default();
         seen.edition = refusals.iter().map(CatalogMark::edition).fold(seen.edition, u64::max);
@@ -124,7 +138,7 @@ impl CatalogRollbackGuard {
 
     async fn tend_witnesses(&self) -> Result<()> {
         let Some(witnesses) = &self.witnesses else { return Ok(()) };
-        match self.observe().await?.0 {
+        match self.observe().await? {
             Some(appointment) => {
                 let is_unfit = witnesses.should_be_replaced(&appointment)
                     || witnesses.are_down(&appointment)
@@ -161,8 +175,7 @@ impl CatalogRollbackGuard {
 
     /// Leaves object storage to confirm changes alone. Returns false if that is not allowed.
     pub(super) async fn dismiss_witnesses(&self, are_given_up: bool) -> Result<bool> {
-        let (Some(witnesses), (Some(appointment), _)) = (&self.witnesses, self.observe().await?)
-        else {
+        let (Some(witnesses), Some(appointment)) = (&self.witnesses, self.observe().await?) else {
             return Ok(true);
         };
         let are_given_up = are_given_up || witnesses.are_lost(&appointment);

@@ -78,6 +78,8 @@ struct Seen {
     last_raise: Option<Raise>,
     /// The newest of a listing that the catalog has passed.
     copied: Option<Raise>,
+    /// Rises whenever a holder of the lock may take in what the catalog says.
+    readings: u64,
 }
 
 /// The catalog, as a raise has left it.
@@ -131,6 +133,7 @@ impl CatalogRollbackGuard {
         let mut seen = self.seen.lock().await;
         let listing = self.copies.list().await?;
         (seen.edition, seen.last_raise, seen.copied) = (listing.latest, None, None);
+        seen.readings += 1;
         let verdict = match self.ask_witnesses(&mut seen).await {
             Ok(()) => self.check_against(&listing).await,
             refusal => refusal,
@@ -355,6 +358,7 @@ impl CatalogRollbackGuard {
         let listing = listing.unwrap_or(&last_listing);
         seen.edition = seen.edition.max(listing.latest);
         seen.attempts += 1;
+        seen.readings += 1;
         let Seen { edition: least, attempts: attempt, last_raise, .. } = *seen;
         let rows = self.rows.speculative();
         let raise = rows.transact(|transaction| async move {
