@@ -76,3 +76,6 @@ frozen. What did wait was the controller's call to a frozen page server.
 - A fork of a branch that was never started can wait for a frozen S3, as above.
 - A zone that is only slow, by 100 ms a round trip, is not left: a fork took 4 s.
 - A primary on a failed host takes no commit for 1.9 s after a kill. If its gateway vanishes too, that lasts until its client gives up: 5.7 to 7.7 s with the benchmark's 3 s.
+
+After [these](bugs/runs-ended-after-a-thaw.md) [fixes](bugs/forks-waited-for-a-look-at-the-witnesses.md), a zone was frozen, slowed and killed once each under 313 runs, at `--rate 20000`,
+unoptimized and at a load average of 150. None failed. The longest waits were 2.7, 4.1 and 3.0 s, and 1.3 s in the calm.
