@@ -14,6 +14,7 @@ use bytes::BytesMut;
 use silt_base::scheduling::Slice;
 use silt_base::waits::{self, On};
 use silt_base::{Context, Error, Lsn, Result};
+use silt_preload_protocol::PAGE_BYTES;
 use silt_preload_protocol::wal::{Header, WRITE_BYTES_MAX};
 use tokio::runtime::Handle;
 
@@ -26,6 +27,9 @@ const BUFFER_BYTES: usize = 128 << 10;
 /// While a commit waits for its quorum, the next ones leave together, this long after it. Each
 /// append costs every acceptor a sync, and closer ones would only queue there.
 const APPEND_SPACING: Duration = Duration::from_micros(300);
+/// Once its WAL buffers are full, Postgres writes one page at a time, and nobody waits for those.
+/// They gather for this long, since an append for each would hold a load to 90 MB/s.
+const OVERFLOW_PAUSE: Duration = Duration::from_micros(200);
 
 struct Receiver {
     wal: Arc<Wal>,
@@ -66,7 +70,7 @@ pub fn receive(wal: Arc<Wal>, socket: UnixStream, turns: Turns, slice: Slice) ->
 impl Receiver {
     fn run(&mut self, socket: &UnixStream) -> Result<()> {
         let mut reader = BufReader::with_capacity(BUFFER_BYTES, socket);
-        let (mut header, mut bytes) = ([0; _], Vec::new());
+        let (mut header, mut bytes, mut written) = ([0; _], Vec::new(), 0);
         // If Postgres has gone, its output says better why.
         while reader.read_exact(&mut header).is_ok() {
             let Header { lsn, length } = Header::decode(header);
@@ -81,7 +85,10 @@ impl Receiver {
                 break;
             }
             self.gather(Lsn(lsn), &bytes)?;
-            if reader.buffer().is_empty() && !self.wait_for_more(socket) {
+            // A flush begins with the page that the last one left partly filled.
+            let is_overflow = lsn == written && length as usize == PAGE_BYTES;
+            written = lsn + u64::from(length);
+            if reader.buffer().is_empty() && !self.wait_for_more(socket, is_overflow) {
                 self.append()?;
             }
         }
@@ -106,14 +113,18 @@ impl Receiver {
         Ok(())
     }
 
-    /// Keeps to [`APPEND_SPACING`]. Returns whether more writes have arrived meanwhile.
-    fn wait_for_more(&self, socket: &UnixStream) -> bool {
-        let pause = self.next_append_at.saturating_duration_since(Instant::now());
-        if pause.is_zero() || self.awaited_since.is_none() || self.unsaved.is_empty() {
-            return false;
+    /// Keeps to [`APPEND_SPACING`] and [`OVERFLOW_PAUSE`]. Returns whether more writes have arrived.
+    fn wait_for_more(&self, socket: &UnixStream, is_overflow: bool) -> bool {
+        let has_more = || rustix::io::ioctl_fionread(socket).is_ok_and(|bytes| bytes > 0);
+        let has_more_after = |pause| {
+            std::thread::sleep(pause);
+            has_more()
+        };
+        if self.awaited_since.is_none() {
+            return is_overflow && (has_more() || has_more_after(OVERFLOW_PAUSE));
         }
-        std::thread::sleep(pause);
-        rustix::io::ioctl_fionread(socket).is_ok_and(|bytes| bytes > 0)
+        let pause = self.next_append_at.saturating_duration_since(Instant::now());
+        !pause.is_zero() && !self.unsaved.is_empty() && has_more_after(pause)
     }
 
     /// Sends the gathered records to the acceptors.
