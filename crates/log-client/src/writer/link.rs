@@ -8,13 +8,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use silt_base::{Error, Membership, NodeName, Result};
 use silt_consensus::{Action, Reply, Request, RequestId};
-use silt_wire::protocol::log::{Envelope, POLL_PROTOCOL, WRITER_PROTOCOL};
-use silt_wire::{Protocol, Receiver, Sender, channel};
+use silt_wire::protocol::log::{POLL_PROTOCOL, WRITER_PROTOCOL};
+use silt_wire::{Protocol, Receiver, channel};
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::outbox::Outbox;
 use super::shared::Shared;
 use crate::Log;
 
@@ -37,7 +38,7 @@ pub(super) struct Links {
 }
 
 struct Link {
-    sender: Arc<Mutex<Option<Sender<Envelope>>>>,
+    outbox: Arc<Mutex<Option<Outbox>>>,
     /// The requests that await a reply, in order.
     unanswered: VecDeque<RequestId>,
     /// The announcements of the saved position that no later request's reply has passed.
@@ -65,7 +66,7 @@ impl Links {
     /// Begins to connect to every member, and says whether a quorum is connected already.
     pub fn connect(&mut self, membership: &Membership) -> bool {
         membership.everyone().for_each(|member| _ = self.link(member.node));
-        membership.is_quorum(|member| self.open[&member.node].sender.lock().is_some())
+        membership.is_quorum(|member| self.open[&member.node].outbox.lock().is_some())
     }
 
     pub fn deliver_to(&mut self, writer: &Arc<Shared>) {
@@ -79,7 +80,7 @@ impl Links {
                 .retain(|&node, _| request.membership.everyone().any(|member| member.node == node));
         }
         let envelope = self.log.envelope(request);
-        let Link { sender, unanswered, announcements, .. } = self.link(envelope.request.to.node);
+        let Link { outbox, unanswered, announcements, .. } = self.link(envelope.request.to.node);
         let is_heartbeat = match &envelope.request.action {
             Action::Append { bytes, .. } => bytes.is_empty(),
             // Each heartbeat repeats it, until the acceptor follows.
@@ -95,13 +96,13 @@ impl Links {
         if is_announcement && announcements.len() >= UNANSWERED_MAX {
             return;
         }
-        if let Some(sender) = &*sender.lock() {
+        if let Some(outbox) = &mut *outbox.lock() {
             if is_announcement {
                 announcements.push_back(envelope.request.id);
             } else {
                 unanswered.push_back(envelope.request.id);
             }
-            let _ = sender.send(&envelope);
+            outbox.send(envelope);
         }
     }
 
@@ -132,17 +133,18 @@ impl Links {
 
     fn link(&mut self, node: NodeName) -> &mut Link {
         self.open.entry(node).or_insert_with(|| {
-            let sender = Arc::default();
+            let outbox = Arc::default();
             let (log, writer) = (self.log.clone(), self.writer.clone());
             let connection = Connection {
                 protocol: self.protocol,
                 log,
                 node,
                 writer,
-                sender: Arc::clone(&sender),
+                runtime: self.runtime.clone(),
+                outbox: Arc::clone(&outbox),
             };
             let _task = AbortOnDropHandle::new(self.runtime.spawn(connection.run()));
-            Link { sender, unanswered: VecDeque::new(), announcements: VecDeque::new(), _task }
+            Link { outbox, unanswered: VecDeque::new(), announcements: VecDeque::new(), _task }
         })
     }
 }
@@ -151,8 +153,10 @@ struct Connection {
     protocol: Protocol,
     log: Log,
     node: NodeName,
+    /// For sending bulk WAL, which would hold up a lane.
+    runtime: Handle,
     writer: Arc<SetOnce<Weak<Shared>>>,
-    sender: Arc<Mutex<Option<Sender<Envelope>>>>,
+    outbox: Arc<Mutex<Option<Outbox>>>,
 }
 
 impl Connection {
@@ -171,7 +175,7 @@ impl Connection {
             if let Err(error) = self.connect_and_listen().await {
                 tracing::debug!(node = %self.node, %error, "lost an acceptor");
             }
-            if let Some(broken) = self.sender.lock().take() {
+            if let Some(broken) = self.outbox.lock().take() {
                 broken.close();
             }
             if let Some(writer) = self.writer.get().and_then(Weak::upgrade) {
@@ -184,7 +188,7 @@ impl Connection {
     async fn connect_and_listen(&self) -> Result<()> {
         let stream = self.log.dialer.dial(self.node, self.protocol).await?.stream;
         let (sender, mut replies): (_, Receiver<Reply>) = channel(stream);
-        *self.sender.lock() = Some(sender.clone());
+        *self.outbox.lock() = Some(Outbox::new(sender.clone(), self.runtime.clone()));
         let has_missed_requests = self.writer.initialized();
         let Some(writer) = self.writer.wait().await.upgrade() else { return Ok(()) };
         if has_missed_requests {

@@ -1,9 +1,11 @@
 //! The writer of a timeline.
 //!
 //! A commit changes threads once on this side. The caller's thread writes the run to the sockets,
-//! and the task that reads the deciding acknowledgement runs the caller's callback.
+//! and the task that reads the deciding acknowledgement runs the caller's callback. Bulk WAL is
+//! sent by tasks: see `outbox`.
 
 mod link;
+mod outbox;
 mod shared;
 
 use std::sync::Arc;
