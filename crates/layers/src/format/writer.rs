@@ -18,6 +18,8 @@ const LAYER_BYTES_PER_ERASURE: usize = 1 << 10;
 /// A block grows this many times longer before one key's versions are parted. Images of one page
 /// are much alike, but are compressed against each other only within a block.
 const ONE_KEY_STRETCH: usize = 4;
+/// A layer that has this fraction of its size gets room for all of it, and as much again to end in.
+const RESERVE_DIVISOR: usize = 16;
 /// What a version's header is reckoned at.
 const HEADER_BYTES: u64 = 8;
 
@@ -94,6 +96,11 @@ impl RunWriter {
     pub fn push(&mut self, entry: &Entry<impl AsRef<[u8]>>) {
         assert!(self.upcoming.last().is_none_or(|erasure| erasure.first > entry.key));
         self.layer.push(entry, self.tuning.block_bytes);
+        // Doubling would copy a full layer once more, and end with up to twice the room it needs.
+        let (bytes, part) = (&mut self.layer.bytes, self.tuning.layer_bytes / RESERVE_DIVISOR);
+        if (part..self.tuning.layer_bytes).contains(&bytes.len()) {
+            bytes.reserve_exact(self.tuning.layer_bytes + part - bytes.len());
+        }
     }
 
     /// The remaining layers.
@@ -187,6 +194,25 @@ mod tests {
 
     use super::*;
     use crate::version::Kind;
+
+    #[test]
+    fn a_full_layer_takes_little_more_memory_than_its_size() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for layer_bytes in [1 << 20, 3 << 19] {
+            let tuning = Tuning { layer_bytes, ..Tuning::default() };
+            let mut writer = RunWriter::new(tuning, Shard::WHOLE, Vec::new());
+            let layer = (0..).find_map(|block| {
+                let (key, position, kind) = (Key { block, ..Key::MIN }, Lsn(1), Kind::Image);
+                let bytes: [u8; 1000] = random.random();
+                let entry = Entry { key, position, kind, bytes, follows: None, depth: Some(0) };
+                let full = writer.cut_before(&entry);
+                writer.push(&entry);
+                full
+            });
+            let capacity = Vec::from(layer.unwrap().bytes).capacity();
+            assert!(capacity < layer_bytes + layer_bytes / 8, "{capacity} for {layer_bytes}");
+        }
+    }
 
     #[test]
     fn erasures_in_any_order_are_clipped_to_their_layers_and_lose_no_key() {
