@@ -34,7 +34,7 @@ The kernel's share includes `far.sh`'s network devices, so a real network may do
 
 Ingest would be next. Its threads also took 8 ms for a megabyte, which allows 250 MB/s only if the two overlap fully. In the last row the throttle had begun to act.
 
-To try next: send bulk appends from each acceptor's own task, and copy them less often.
+Since then, pages are gathered after all, and [bulk appends are sent from each acceptor's own task](sending-bulk-wal.md).
 
 ## Wrong guesses
 

@@ -28,7 +28,7 @@ const BUFFER_BYTES: usize = 128 << 10;
 /// append costs every acceptor a sync, and closer ones would only queue there.
 const APPEND_SPACING: Duration = Duration::from_micros(300);
 /// Once its WAL buffers are full, Postgres writes one page at a time, and nobody waits for those.
-/// They gather for this long, since an append for each would hold a load to 90 MB/s.
+/// They gather for this long, so that they leave as bulk WAL, which other threads send.
 const OVERFLOW_PAUSE: Duration = Duration::from_micros(200);
 
 struct Receiver {
