@@ -49,3 +49,11 @@ Before both: 52, 14 and 36 s. After both: 33, 12 and 38 s. The noise hides their
 The floor is the longer of two things: about a gigabyte of WAL through one writer, and the largest table's chain of load, freeze,
 slowest index and foreign key. The dump pays for no freeze, no `ANALYZE` and no replication. `COPY FREEZE` would save the
 freeze, but allows a table only one session.
+
+A release build of `c98fc3f` also missed the goal, on the same machine under a load of 100 to 200. The source had 1,900 MB of the same shape,
+all in memory, and nothing was masked. Runs alternated, and each import's rows were checked. No idle machine has been timed.
+
+| | Seconds |
+|---|---|
+| `pg_dump \| psql` into 15, with default settings | 70.6, 96.6, 55.1 |
+| Import into 15 | 105.1, 152.5, 83.1 |
