@@ -3,15 +3,21 @@
 //! A leaf does not name its table, but a miss in a block that it points to does. A wrong guess
 //! wastes a fetch, and cannot change an answer. See `journal/index-prefetch.md`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use silt_base::Key;
+use silt_postgres::directory::is_system;
 use silt_postgres::redo::{BtreeLeaf, LeafEntry};
 
-const LEAVES_MAX: usize = 16;
+/// Postgres keeps a leaf in its buffers, so the host sees only the first of its uses. This is 2 MiB.
+const LEAVES_MAX: usize = 256;
+/// How many of the leaves that point to a missed block are followed.
+const FOLLOWED_LEAVES_MAX: usize = 8;
+/// No further one is followed once there are this many guesses.
+const GUESSES_ENOUGH: usize = 32;
 /// How many of a missed block's rows are considered.
 const ROWS_MAX: usize = 64;
 /// How many entries with the same first column are fetched on each side of a miss.
@@ -32,6 +38,8 @@ pub struct IndexScans {
 struct RecentLeaf {
     key: Key,
     leaf: BtreeLeaf,
+    /// The blocks that it points to, ascending.
+    blocks: OnceLock<Box<[u32]>>,
     /// For each scan that its latest miss may belong to, the entries read or prefetched so far.
     scans: Mutex<Vec<Range<usize>>>,
 }
@@ -40,24 +48,50 @@ impl IndexScans {
     /// Takes note of a page on its way to Postgres. A leaf is parsed only after a miss.
     pub fn note_read(&self, key: Key, page: &[u8]) {
         let Some(leaf) = BtreeLeaf::new(page) else { return };
-        let recent = Arc::new(RecentLeaf { key, leaf, scans: Mutex::default() });
+        let (blocks, scans) = Default::default();
+        let recent = Arc::new(RecentLeaf { key, leaf, blocks, scans });
         let mut leaves = self.leaves.lock();
         leaves.truncate(LEAVES_MAX - 1);
         leaves.push_front(recent);
     }
 
-    /// The pages that are likely to be read after `missed`, each once.
-    pub fn likely_after(&self, missed: Key) -> Vec<Key> {
-        let leaves = self.leaves.lock().clone();
-        let blocks = leaves.iter().find_map(|recent| {
-            let Key { space, object, part, .. } = recent.key;
-            let may_index = (space, part) == (missed.space, missed.part) && object != missed.object;
-            (may_index && recent.leaf.entries().any(|it| it.block == missed.block)).then(|| {
-                let entries = Vec::from_iter(recent.leaf.entries());
-                blocks_after(&mut recent.scans.lock(), &entries, missed.block)
-            })
-        });
-        blocks.into_iter().flatten().map(|block| Key { block, ..missed }).collect()
+    /// The pages that are likely to be read after `missed` and are not cached, each once.
+    pub fn likely_after(&self, missed: Key, is_cached: impl Fn(Key) -> bool) -> Vec<Key> {
+        let mut leaves = self.leaves.lock().clone();
+        leaves.retain(|recent| recent.is_beside(missed));
+        // No leaf points to an index's page.
+        if leaves.iter().any(|recent| recent.key.object == missed.object) {
+            return Vec::new();
+        }
+        let is_lacking = |block| block != missed.block && !is_cached(Key { block, ..missed });
+        let pointing = leaves.iter().enumerate().filter(|(_, it)| it.points_to(missed.block));
+        let mut blocks = BTreeSet::new();
+        for (age, recent) in pointing.take(FOLLOWED_LEAVES_MAX) {
+            let entries = Vec::from_iter(recent.leaf.entries());
+            let guessed = blocks_after(&mut recent.scans.lock(), &entries, missed.block);
+            blocks.extend(guessed.into_iter().filter(|&block| is_lacking(block)));
+            // The leaf that was read last explains the miss. Of older ones, any may be in use again.
+            if age == 0 || blocks.len() >= GUESSES_ENOUGH {
+                break;
+            }
+        }
+        blocks.into_iter().map(|block| Key { block, ..missed }).collect()
+    }
+}
+
+impl RecentLeaf {
+    /// Whether it and `page` are of one database and fork, and both or neither of a catalog.
+    fn is_beside(&self, page: Key) -> bool {
+        let place = |key: Key| (key.space, key.part, is_system(key));
+        place(self.key) == place(page)
+    }
+
+    fn points_to(&self, block: u32) -> bool {
+        let list = || {
+            let blocks = BTreeSet::from_iter(self.leaf.entries().map(|entry| entry.block));
+            blocks.into_iter().collect()
+        };
+        self.blocks.get_or_init(list).binary_search(&block).is_ok()
     }
 }
 
@@ -114,6 +148,8 @@ fn first_column(key: &[u8]) -> &[u8] {
 #[cfg(test)]
 mod tests {
     use std::collections::HashSet;
+
+    use silt_postgres::page::{PAGE_BYTES, Page};
 
     use super::*;
 
@@ -175,5 +211,39 @@ mod tests {
         assert_eq!(cost(number, 100..105), (2, 10));
         assert_eq!(cost(number, 0..400), (5, 400));
         assert_eq!(cost(number, (0..400).rev()), (5, 400));
+    }
+
+    const TABLE: u32 = 20_000;
+
+    fn page_of(object: u32, block: u32) -> Key {
+        Key { object, block, ..Key::MIN }
+    }
+
+    /// Reads a leaf with these values and blocks, of the index that is `index` after the table.
+    fn read_leaf(scans: &IndexScans, index: u32, rows: impl IntoIterator<Item = (u32, u16)>) {
+        let mut page = Page::empty(16);
+        page.write(PAGE_BYTES - 4, &[1]).unwrap();
+        for (value, block) in rows {
+            let header = [0, block, 1, 16].map(u16::to_le_bytes).concat();
+            page.append_item(&[header, number(value)].concat()).unwrap();
+        }
+        scans.note_read(page_of(TABLE + index, 1), page.bytes());
+    }
+
+    fn guesses(scans: &IndexScans, missed: Key) -> Vec<u32> {
+        scans.likely_after(missed, |_| false).iter().map(|key| key.block).collect()
+    }
+
+    #[test]
+    fn a_leaf_that_stays_in_shared_buffers_is_followed_though_newer_ones_name_the_same_block() {
+        let scans = IndexScans::default();
+        read_leaf(&scans, 1, [(7, 10), (7, 12), (7, 14)]);
+        read_leaf(&scans, 2, [(3, 10)]);
+        (100..200).for_each(|it| read_leaf(&scans, 1, [(it.into(), it)]));
+        assert_eq!(guesses(&scans, page_of(TABLE, 10)), [12, 14]);
+        assert!(guesses(&scans, page_of(TABLE + 2, 10)).is_empty(), "that is an index");
+        assert!(guesses(&scans, page_of(1259, 10)).is_empty(), "that is a catalog");
+        read_leaf(&scans, 3, [(1, 10)]);
+        assert!(guesses(&scans, page_of(TABLE, 10)).is_empty(), "the last leaf explains it");
     }
 }

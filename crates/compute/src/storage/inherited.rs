@@ -132,8 +132,10 @@ impl Inherited {
         // The guesses go in a request of their own, so that the miss does not wait for them.
         if let Some((missed, (batch, _))) = lacking.first().zip(places.first())
             && !batch.is_prefetch
+            && let Some(view) = self.view.get()
         {
-            self.prefetch(self.index_scans.likely_after(*missed).into_iter(), floor);
+            let guesses = self.index_scans.likely_after(*missed, |key| view.has(key));
+            self.prefetch(guesses.into_iter(), floor);
         }
         for (page, (batch, place)) in cached.iter_mut().filter(|it| it.is_none()).zip(places) {
             let came_in_time = batch.is_prefetch && batch.pages.clone().now_or_never().is_some();
