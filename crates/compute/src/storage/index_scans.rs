@@ -20,8 +20,8 @@ const FOLLOWED_LEAVES_MAX: usize = 8;
 const GUESSES_ENOUGH: usize = 32;
 /// How many of a missed block's rows are considered.
 const ROWS_MAX: usize = 64;
-/// How many entries with the same first column are fetched on each side of a miss.
-const SAME_KEY_ENTRIES_MAX: usize = 24;
+/// How many uncached blocks with the same first column are fetched on each side of a miss.
+const SAME_KEY_BLOCKS_MAX: usize = 24;
 /// A miss this few entries outside those already fetched continues their scan.
 const SCAN_GAP_MAX: usize = 3;
 /// A scan that continues fetches this many times the entries that it has passed.
@@ -68,8 +68,12 @@ impl IndexScans {
         let mut blocks = BTreeSet::new();
         for (age, recent) in pointing.take(FOLLOWED_LEAVES_MAX) {
             let entries = Vec::from_iter(recent.leaf.entries());
-            let guessed = blocks_after(&mut recent.scans.lock(), &entries, missed.block);
-            blocks.extend(guessed.into_iter().filter(|&block| is_lacking(block)));
+            blocks.extend(blocks_after(
+                &mut recent.scans.lock(),
+                &entries,
+                missed.block,
+                is_lacking,
+            ));
             // The leaf that was read last explains the miss. Of older ones, any may be in use again.
             if age == 0 || blocks.len() >= GUESSES_ENOUGH {
                 break;
@@ -97,19 +101,26 @@ impl RecentLeaf {
 
 /// The blocks to fetch after a miss. A block has rows of several keys, and Postgres may be after
 /// any of them, so each gets its place in `scans`.
-fn blocks_after(scans: &mut Vec<Range<usize>>, entries: &[LeafEntry], missed: u32) -> Vec<u32> {
-    let (earlier, mut blocks) = (std::mem::take(scans), Vec::new());
+fn blocks_after(
+    scans: &mut Vec<Range<usize>>,
+    entries: &[LeafEntry],
+    missed: u32,
+    is_lacking: impl Fn(u32) -> bool,
+) -> BTreeSet<u32> {
+    let (earlier, mut blocks) = (std::mem::take(scans), BTreeSet::new());
     for at in (0..entries.len()).filter(|&at| entries[at].block == missed).take(ROWS_MAX) {
+        if scans.last().is_some_and(|scan| scan.contains(&at)) {
+            continue;
+        }
         let continued = earlier.iter().find_map(|scan| continued(scan, entries.len(), at));
         let (scan, wanted) = continued.unwrap_or_else(|| {
-            let same = same_first_column(entries, at);
+            let same = same_first_column(entries, at, &is_lacking);
             (same.clone(), same)
         });
         blocks.extend(entries[wanted].iter().map(|entry| entry.block));
         scans.push(scan);
     }
-    blocks.sort_unstable();
-    blocks.dedup();
+    blocks.retain(|&block| is_lacking(block));
     blocks
 }
 
@@ -127,12 +138,23 @@ fn continued(
     (at + 1..=at + 1 + SCAN_GAP_MAX).contains(&start).then_some((first..end, first..at + 1))
 }
 
-fn same_first_column(entries: &[LeafEntry], at: usize) -> Range<usize> {
+/// It ends only where the column changes or a block is lacking, so the scan's next miss continues it.
+fn same_first_column(
+    entries: &[LeafEntry],
+    at: usize,
+    is_lacking: impl Fn(u32) -> bool,
+) -> Range<usize> {
     let column = first_column(entries[at].key);
-    let is_same = |entry: &&LeafEntry| entry.key.starts_with(column);
-    let before = entries[..at].iter().rev().take(SAME_KEY_ENTRIES_MAX).take_while(is_same);
-    let after = entries[at + 1..].iter().take(SAME_KEY_ENTRIES_MAX).take_while(is_same);
-    at - before.count()..at + 1 + after.count()
+    let reach = |side: &mut dyn Iterator<Item = &LeafEntry>| {
+        let (mut previous, mut lacking) = (entries[at].block, 0);
+        let is_within = |entry: &&LeafEntry| {
+            lacking += usize::from(entry.block != previous && is_lacking(entry.block));
+            previous = entry.block;
+            lacking <= SAME_KEY_BLOCKS_MAX
+        };
+        side.take_while(|entry| entry.key.starts_with(column)).take_while(is_within).count()
+    };
+    at - reach(&mut entries[..at].iter().rev())..at + 1 + reach(&mut entries[at + 1..].iter())
 }
 
 /// The bytes that tell one value of a key's first column from the next. Its type is unknown: this
@@ -153,6 +175,9 @@ mod tests {
 
     use super::*;
 
+    /// The one block that is cached from the start.
+    const CACHED: u32 = u32::MAX;
+
     /// How many misses it takes to read these entries, and how many blocks are fetched.
     fn cost_with_blocks(
         key: fn(u32) -> Vec<u8>,
@@ -162,14 +187,15 @@ mod tests {
         let keys = Vec::from_iter((0..400).map(key));
         let entries = (0..).zip(&keys).map(|(at, key)| LeafEntry { key, block: block(at) });
         let entries = Vec::from_iter(entries);
-        let (mut scans, mut cached, mut misses) = (Vec::new(), HashSet::<u32>::new(), 0);
+        let (mut scans, mut cached, mut misses) = (Vec::new(), HashSet::from([CACHED]), 0);
         for block in reads.into_iter().map(block) {
             if !cached.contains(&block) {
-                cached.extend(blocks_after(&mut scans, &entries, block));
+                let fetched = blocks_after(&mut scans, &entries, block, |it| !cached.contains(&it));
+                cached.extend(fetched);
                 misses += 1;
             }
         }
-        (misses, cached.len())
+        (misses, cached.len() - 1)
     }
 
     /// With one row to a block.
@@ -211,6 +237,13 @@ mod tests {
         assert_eq!(cost(number, 100..105), (2, 10));
         assert_eq!(cost(number, 0..400), (5, 400));
         assert_eq!(cost(number, (0..400).rev()), (5, 400));
+    }
+
+    #[test]
+    fn rows_that_are_cached_or_share_a_block_do_not_cut_a_keys_prefetch_short() {
+        assert_eq!(cost_with_blocks(|_| number(1), |at| at / 20, 0..400), (1, 20));
+        let mostly_cached = |at| if at % 30 == 0 { at } else { CACHED };
+        assert_eq!(cost_with_blocks(|_| number(1), mostly_cached, 0..400), (1, 14));
     }
 
     const TABLE: u32 = 20_000;
