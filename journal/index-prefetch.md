@@ -24,3 +24,4 @@ A hook in the executor would know the scan's bounds and the key's type, but woul
 
 **Limits.** It does nothing for the inner side of a nested loop on a unique key, for other kinds of index, or for a leaf that has stayed in shared buffers
 while 16 others were read. The first column's type is guessed from its bytes. A wrong guess, or a query with a small `LIMIT`, fetches up to 48 pages in vain, and a range scan up to 256 beyond its end.
+Some of these were [lifted later](prefetching-joins.md).

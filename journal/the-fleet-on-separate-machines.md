@@ -15,7 +15,7 @@ The first needs the 14 machines and 56 cores on which `76ae5b6` was measured.
   ran on another. Its round trip was twice the second's. What the code gained shows in counts: the largest tenant's dependent reads fell from 155 / 296 to 103 / 166.
 - **The second turn's noise was 243 ms**, so these machines could hardly show the goal. Tenants of up to 20 MB were at 20 / 230.
 - **Its slowest runs are the largest tenant's, and each miss took 4 to 6 ms**, where the median round trip was 1.6. [On one machine](timing-the-tail.md) a miss took little more than a round trip.
-  Round trips had a p99 of 21 ms, and large replies are slow in a tunnel, but the page server's share was not measured. At 2 ms, 103 misses would take 200 ms and not 600. That is the next thing to trace.
+  Round trips had a p99 of 21 ms, and large replies are slow in a tunnel, but the page server's share was not measured. At 2 ms, 103 misses would take 200 ms and not 600. It was [traced later](prefetching-joins.md).
 - Forks at an LSN have become [cheaper](from-fork-to-first-answer.md) since, which is not timed.
 
 ## A stand-in without the shard

@@ -24,6 +24,7 @@
 
 mod caches;
 mod fill;
+mod joins;
 mod levels;
 mod metrics;
 mod pacing;
@@ -40,6 +41,7 @@ mod versions;
 mod view;
 
 pub use caches::PageCaches;
+pub use joins::{IndexedTable, Join, Joins};
 pub use page::{Fetched, key_of, page_key};
 pub use sizes::Sizes;
 pub use view::View;

@@ -10,6 +10,7 @@ use silt_base::Key;
 use tokio::sync::{Mutex as AsyncMutex, OnceCell, Semaphore};
 use tokio::time::Instant;
 
+use crate::joins::Joins;
 use crate::profile::ReadProfile;
 use crate::timeline::TimelineCache;
 
@@ -34,6 +35,7 @@ pub struct FilledCache {
     /// Set once the stored profile has been added to that one, or there is none to add.
     pub profile_loaded: OnceCell<()>,
     pub profile_stored_at: Mutex<Option<Instant>>,
+    pub joins: Mutex<Joins>,
 }
 
 /// How many pages a timeline's fills may still fetch. Each page that Postgres reads earns one.
@@ -63,6 +65,7 @@ impl FilledCache {
             profile,
             profile_loaded,
             profile_stored_at,
+            joins: Mutex::default(),
         }
     }
 

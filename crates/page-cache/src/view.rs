@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::MutexGuard;
 use silt_base::{BootId, Key, Lsn, Result};
 use silt_page_client::PageClient;
 use silt_postgres::directory::{is_index, is_system};
@@ -10,6 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::caches::PageCaches;
 use crate::fill::fill;
+use crate::joins::Joins;
 use crate::levels::Levels;
 use crate::page::Fetched;
 use crate::recorder::Recorder;
@@ -98,6 +100,11 @@ impl View {
             self.levels.base().credit.earn(CREDIT_PER_INDEX_MISS);
         }
         self.levels.store(pages, floor, self.access());
+    }
+
+    /// Those that the timeline's computes on this host have made.
+    pub fn joins(&self) -> MutexGuard<'_, Joins> {
+        self.levels.base().joins.lock()
     }
 
     /// The lengths of all relations at the compute's start, unless there are too many.

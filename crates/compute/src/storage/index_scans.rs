@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use silt_base::Key;
+use silt_page_cache::IndexedTable;
 use silt_postgres::directory::is_system;
 use silt_postgres::redo::{BtreeLeaf, LeafEntry};
 
@@ -44,6 +45,28 @@ struct RecentLeaf {
     scans: Mutex<Vec<Range<usize>>>,
 }
 
+/// What Postgres was looking for when it missed a table's page.
+#[derive(Clone)]
+pub struct Lookup {
+    pub of: IndexedTable,
+    /// The index's first column, for each row of that page. Postgres wants one of them.
+    pub numbers: Vec<u32>,
+}
+
+impl Lookup {
+    /// `None` for a catalog, or unless that column seems to be an integer.
+    fn new(leaf: Key, entries: &[LeafEntry], missed: Key) -> Option<Self> {
+        let rows = entries.iter().filter(|entry| entry.block == missed.block);
+        let mut numbers = Vec::from_iter(rows.filter_map(LeafEntry::number));
+        numbers.dedup();
+        let [index, table] = [leaf, missed].map(|key| Key { block: 0, ..key });
+        (!is_system(missed)
+            && numbers.len() <= ROWS_MAX
+            && entries.is_sorted_by_key(LeafEntry::number))
+        .then_some(Self { of: IndexedTable { index, table }, numbers })
+    }
+}
+
 impl IndexScans {
     /// Takes note of a page on its way to Postgres. A leaf is parsed only after a miss.
     pub fn note_read(&self, key: Key, page: &[u8]) {
@@ -55,19 +78,25 @@ impl IndexScans {
         leaves.push_front(recent);
     }
 
-    /// The pages that are likely to be read after `missed` and are not cached, each once.
-    pub fn likely_after(&self, missed: Key, is_cached: impl Fn(Key) -> bool) -> Vec<Key> {
+    /// The pages that are likely to be read after `missed` and are not cached, each once, and the
+    /// lookup that is likeliest to have led there.
+    pub fn likely_after(
+        &self,
+        missed: Key,
+        is_cached: impl Fn(Key) -> bool,
+    ) -> (Vec<Key>, Option<Lookup>) {
         let mut leaves = self.leaves.lock().clone();
         leaves.retain(|recent| recent.is_beside(missed));
         // No leaf points to an index's page.
         if leaves.iter().any(|recent| recent.key.object == missed.object) {
-            return Vec::new();
+            return Default::default();
         }
         let is_lacking = |block| block != missed.block && !is_cached(Key { block, ..missed });
         let pointing = leaves.iter().enumerate().filter(|(_, it)| it.points_to(missed.block));
-        let mut blocks = BTreeSet::new();
+        let (mut blocks, mut lookup) = (BTreeSet::new(), None);
         for (age, recent) in pointing.take(FOLLOWED_LEAVES_MAX) {
             let entries = Vec::from_iter(recent.leaf.entries());
+            lookup = lookup.or_else(|| Lookup::new(recent.key, &entries, missed));
             blocks.extend(blocks_after(
                 &mut recent.scans.lock(),
                 &entries,
@@ -79,7 +108,7 @@ impl IndexScans {
                 break;
             }
         }
-        blocks.into_iter().map(|block| Key { block, ..missed }).collect()
+        (blocks.into_iter().map(|block| Key { block, ..missed }).collect(), lookup)
     }
 }
 
@@ -264,7 +293,7 @@ mod tests {
     }
 
     fn guesses(scans: &IndexScans, missed: Key) -> Vec<u32> {
-        scans.likely_after(missed, |_| false).iter().map(|key| key.block).collect()
+        scans.likely_after(missed, |_| false).0.iter().map(|key| key.block).collect()
     }
 
     #[test]

@@ -24,6 +24,7 @@ use tokio::time::{sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::index_scans::IndexScans;
+use super::joined_rows::JoinedRows;
 use crate::metrics::METRICS;
 
 /// How long after its start a compute waits for its caches, before it reads without them.
@@ -57,6 +58,7 @@ pub struct Inherited {
     /// Bounds the pages on their way for reads, which go on when their request is abandoned.
     read_room: Arc<Semaphore>,
     pub index_scans: IndexScans,
+    pub joined_rows: JoinedRows,
     /// Pages read from page servers for Postgres.
     pub pages_fetched: AtomicU64,
     /// Cancelling it ends the background work.
@@ -80,6 +82,7 @@ impl Inherited {
             in_flight: Mutex::default(),
             read_room: Arc::new(Semaphore::new(IN_FLIGHT_MAX)),
             index_scans: IndexScans::default(),
+            joined_rows: JoinedRows::default(),
             pages_fetched: AtomicU64::new(0),
             ended: CancellationToken::new(),
         });
@@ -113,6 +116,16 @@ impl Inherited {
 
     /// The pages of `keys`, in order. Those that are not cached are read at `floor`.
     pub async fn read(self: &Arc<Self>, keys: &[Key], floor: Lsn) -> Result<Vec<Bytes>> {
+        self.read_as(keys, floor, false).await
+    }
+
+    /// The same. `is_prefetch` says that the host wants them for a guess, and Postgres does not wait.
+    pub(super) async fn read_as(
+        self: &Arc<Self>,
+        keys: &[Key],
+        floor: Lsn,
+        is_prefetch: bool,
+    ) -> Result<Vec<Bytes>> {
         let mut cached = vec![None; keys.len()];
         if self.view().await.is_some_and(|view| keys.iter().any(|key| view.has(*key))) {
             let (this, keys) = (self.clone(), keys.to_vec());
@@ -126,17 +139,16 @@ impl Inherited {
         let places = {
             let mut in_flight = self.in_flight.lock();
             let new = lacking.iter().copied().filter(|key| !in_flight.contains_key(key)).collect();
-            self.begin_fetch(&mut in_flight, new, floor, false, room);
+            self.begin_fetch(&mut in_flight, new, floor, is_prefetch, room);
             Vec::from_iter(lacking.iter().map(|key| in_flight[key].clone()))
         };
-        // The guesses go in a request of their own, so that the miss does not wait for them.
         if let Some((missed, (batch, _))) = lacking.first().zip(places.first())
             && !batch.is_prefetch
-            && let Some(view) = self.view.get()
+            && !is_prefetch
         {
-            let guesses = self.index_scans.likely_after(*missed, |key| view.has(key));
-            self.prefetch(guesses.into_iter(), floor);
+            self.guess_after(*missed, floor);
         }
+        let again = || Box::pin(self.read_as(keys, floor, is_prefetch));
         for (page, (batch, place)) in cached.iter_mut().filter(|it| it.is_none()).zip(places) {
             let came_in_time = batch.is_prefetch && batch.pages.clone().now_or_never().is_some();
             match batch.pages.await.map_err(Error::unavailable)? {
@@ -147,10 +159,12 @@ impl Inherited {
                     *page = Some(pages[place].bytes.clone());
                 }
                 // The lease on an earlier floor may have ended.
-                Err(_) if batch.floor < floor => return Box::pin(self.read(keys, floor)).await,
+                Err(_) if batch.floor < floor => return again().await,
                 // The damage may be in a page that nobody will read.
-                Err(error) if batch.is_prefetch && error.kind() == ErrorKind::Damaged => {
-                    return Box::pin(self.read(keys, floor)).await;
+                Err(error)
+                    if batch.is_prefetch && !is_prefetch && error.kind() == ErrorKind::Damaged =>
+                {
+                    return again().await;
                 }
                 Err(error) => return Err(error),
             }
@@ -183,6 +197,16 @@ impl Inherited {
         METRICS.pages_fetched.inc_by(keys.len() as u64);
         self.pages_fetched.fetch_add(keys.len() as u64, Relaxed);
         Ok(pages)
+    }
+
+    /// The guesses go in requests of their own, so that the miss does not wait for them.
+    fn guess_after(self: &Arc<Self>, missed: Key, floor: Lsn) {
+        let Some(view) = self.view.get() else { return };
+        let (pages, lookup) = self.index_scans.likely_after(missed, |key| view.has(key));
+        self.prefetch(pages.into_iter(), floor);
+        if let Some(lookup) = lookup {
+            self.prefetch_joined(view, lookup, floor);
+        }
     }
 
     async fn take_up(&self, view: View) {
@@ -239,7 +263,7 @@ impl Inherited {
         });
     }
 
-    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+    pub(super) fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.ended.clone().run_until_cancelled_owned(work));
     }
 }

@@ -9,6 +9,7 @@ mod eviction;
 mod follower;
 mod index_scans;
 mod inherited;
+mod joined_rows;
 mod keys;
 mod pace;
 
@@ -141,7 +142,10 @@ impl Storage {
     /// Each inherited page passes here on its way to Postgres. See [`Self::hides_brin_summaries`].
     fn as_shown(&self, key: Key, page: Bytes) -> Bytes {
         self.inherited.index_scans.note_read(key, &page);
-        self.inherited.view_if_ready().inspect(|view| view.note_read(key, &page));
+        if let Some(view) = self.inherited.view_if_ready() {
+            view.note_read(key, &page);
+            self.inherited.joined_rows.note_read(view, key);
+        }
         let may_hide = self.hides_brin_summaries && key.kind == Key::STRIPED;
         may_hide.then(|| stale_brin::blank_map(&page)).flatten().map_or(page, |(_, blank)| blank)
     }

@@ -29,7 +29,7 @@ pub mod visibility;
 use bytes::Bytes;
 use silt_base::{Error, Lsn, Result, Value};
 
-pub use self::btree::{BtreeLeaf, LeafEntry};
+pub use self::btree::{BtreeLeaf, BtreeStep, LeafEntry};
 use self::delta::Deltas;
 pub use self::heap::restore_hints;
 use self::translation::Translation;

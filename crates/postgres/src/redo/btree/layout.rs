@@ -21,7 +21,7 @@ pub const NO_SIBLING: u32 = 0;
 pub const LEAF: u16 = 1 << 0;
 pub const ROOT: u16 = 1 << 1;
 pub const DELETED: u16 = 1 << 2;
-const META: u16 = 1 << 3;
+pub const META: u16 = 1 << 3;
 pub const HALF_DEAD: u16 = 1 << 4;
 pub const HAS_GARBAGE: u16 = 1 << 6;
 pub const INCOMPLETE_SPLIT: u16 = 1 << 7;
@@ -31,6 +31,8 @@ const META_MAGIC: Field<u32> = Field::at(HEADER_BYTES);
 /// The version, the two roots with their levels, and a count of deleted pages.
 const META_LOGGED_AT: usize = HEADER_BYTES + 4;
 const META_LOGGED_BYTES: usize = 24;
+/// Where searches begin: `btm_fastroot`.
+pub const META_FAST_ROOT: Field<u32> = Field::at(HEADER_BYTES + 16);
 const META_OBSOLETE_ROW_COUNT: Field<f64> = Field::at(HEADER_BYTES + 32);
 const META_MAY_DEDUPLICATE: Field<u8> = Field::at(HEADER_BYTES + 40);
 const META_END: usize = HEADER_BYTES + 48;

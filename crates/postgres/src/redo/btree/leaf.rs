@@ -22,6 +22,13 @@ pub struct LeafEntry<'a> {
     pub block: u32,
 }
 
+impl LeafEntry<'_> {
+    /// The first column, if that is an `integer` or a `bigint` from 0 to 2³² − 1.
+    pub fn number(&self) -> Option<u32> {
+        self.key.first_chunk().copied().map(u32::from_le_bytes)
+    }
+}
+
 impl BtreeLeaf {
     /// `None` for any other kind of page, at the cost of three comparisons.
     pub fn new(page: &[u8]) -> Option<Self> {

@@ -6,11 +6,13 @@ mod insertion;
 mod layout;
 mod leaf;
 mod posting;
+mod search;
 
 use silt_base::Result;
 
 pub(super) use self::edit::BtreeEdit;
 pub use self::leaf::{BtreeLeaf, LeafEntry};
+pub use self::search::BtreeStep;
 use super::translation::Translation;
 use crate::wal::operation::btree;
 

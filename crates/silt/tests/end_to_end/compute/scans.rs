@@ -1,8 +1,9 @@
 //! Scans of tables and indexes on a new compute.
 
-use silt_testkit::Cluster;
+use silt_testkit::{Cluster, until};
 
 use super::compute_of;
+use super::page_cache::host_counter;
 
 const FILL: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, padding text)
     WITH (autovacuum_enabled = off, fillfactor = 10);
@@ -106,4 +107,39 @@ async fn rows_that_share_pages_with_other_keys_come_together_and_parallel_scans_
     let scan_waits = misses(&cluster).await - before;
     println!("{waits} waits for the lookups, and {scan_waits} for 4,000 pages");
     assert!(scan_waits < 400);
+}
+
+/// Every tenth order has ten lines. Each row has a page, and no fill takes a table of this size.
+#[tokio::test]
+async fn once_a_fork_has_read_orders_and_their_lines_a_sibling_gets_the_lines_with_each_order() {
+    let cluster = Cluster::builder().setting("SILT_PAGE_CACHE", "16MiB").start().await;
+    let create = "CREATE TABLE orders (id bigint PRIMARY KEY, padding text)
+            WITH (autovacuum_enabled = off, fillfactor = 10);
+        CREATE TABLE lines (id int, padding text) WITH (autovacuum_enabled = off, fillfactor = 10);
+        INSERT INTO orders SELECT id, repeat('x', 500) FROM generate_series(0, 2399) id;
+        INSERT INTO lines SELECT n % 240 * 10, repeat('x', 500) FROM generate_series(0, 2399) n;
+        CREATE INDEX ON lines (id)";
+    cluster.create_tenant("shop").await.execute(create).await;
+    let count = |table, id| format!("SELECT count(padding) FROM {table} WHERE id = {id}");
+    let fork = async |name: &str| {
+        cluster.silt(&format!("branch create shop/{name} --from main")).await;
+        let session = cluster.connect(&format!("shop/{name}")).await;
+        session.execute("SET enable_seqscan = off; SET enable_bitmapscan = off").await;
+        session
+    };
+    let first = fork("first").await;
+    for id in [2300, 2200, 2100, 2000, 1900] {
+        assert_eq!(first.number(&count("orders", id)).await, 1);
+        assert_eq!(first.number(&count("lines", id)).await, 10);
+    }
+
+    let (second, fetched) = (fork("second").await, || host_counter(&cluster, "pages_fetched"));
+    // This reads the catalogs.
+    assert_eq!(second.number(&count("orders", 1801)).await, 1);
+    for id in [1700, 900, 100] {
+        let before = fetched().await;
+        assert_eq!(second.number(&count("orders", id)).await, 1);
+        until("the order's lines are fetched", async || fetched().await > before + 10).await;
+        assert_eq!(second.number(&count("lines", id)).await, 10);
+    }
 }
