@@ -22,7 +22,8 @@ case $major in
 18) release=forky version= ;;
 *) echo "Debian has the suites of Postgres 15, 17 and 18, and none for $major" >&2 && exit 1 ;;
 esac
-cache=${SILT_SUITES_DIR:-$(cd "$(dirname "$0")/.." && pwd)/target/postgres-suites}
+# It outlasts a checkout, since Debian's archive drops a minor release once the next one is out.
+cache=${SILT_SUITES_DIR:-${XDG_CACHE_HOME:-$HOME/.cache}/silt/postgres-suites}
 suites=$cache/postgres-${version:-$major}
 
 # Asks the system's own archives, through a private list that leaves its configuration alone.

@@ -27,7 +27,8 @@ async fn install_node_postgres(cluster: &Cluster) {
     let package = repository_file("examples/node/package.json");
     fs::copy(package, cluster.dir().join("package.json")).unwrap();
     let mut npm = Command::new("npm");
-    run(npm.args(["install", "--no-audit"]).current_dir(cluster.dir())).await.success();
+    npm.args(["install", "--no-audit", "--prefer-offline"]);
+    run(npm.current_dir(cluster.dir())).await.success();
 }
 
 /// A shell command that prints 42, fetched from `DATABASE_URL`. It runs in the cluster's directory.
