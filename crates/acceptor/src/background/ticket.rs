@@ -30,7 +30,11 @@ impl BackgroundTasks {
     /// Turns to the catalog and the witnesses at once, since either will do and either may be silent.
     pub async fn use_up_ticket(&self) -> Result<()> {
         let witnesses = self.engine.store.untold_witnesses();
-        let telling = try_join_all(witnesses.into_iter().map(|it| self.tell_witness(it)));
+        let telling = async {
+            try_join_all(witnesses.into_iter().map(|it| self.tell_witness(it))).await?;
+            tracing::info!("no peer is left to tell of this start");
+            Ok(())
+        };
         tokio::try_join!(self.spend_ticket(), telling).map(drop)
     }
 

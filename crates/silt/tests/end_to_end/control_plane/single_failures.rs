@@ -98,9 +98,14 @@ async fn a_primary_s_session_without_tls_ends_when_its_host_freezes() {
 
 #[tokio::test]
 async fn a_failed_run_does_not_log_in_to_a_frozen_host() {
-    let cluster = Cluster::start_embedded().await;
+    let cluster = patient_cluster("").start().await;
     cluster.silt("tenant create shop").await;
-    let script = format!("psql -Xqc '' && kill -STOP {}; exit 7", cluster.pid_of("compute-1"));
+    // The host answers until its last thread has stopped.
+    let script = format!(
+        "psql -Xqc '' && kill -STOP {host} || exit 1
+        while grep -qs '^State:.[RS]' /proc/{host}/task/*/status; do :; done; exit 7",
+        host = cluster.pid_of("compute-1")
+    );
     let outcome = run(cluster.command("run shop/main -- sh -c").arg(script)).await;
     cluster.resume_node("compute-1");
     assert!(outcome.stderr.contains("the fork's host does not answer"), "{outcome:?}");

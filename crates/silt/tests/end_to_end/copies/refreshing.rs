@@ -19,13 +19,18 @@ async fn a_refresh_under_load_is_one_moment_and_no_fork_sees_half_of_it() {
     let token = cluster.silt("token create --tenant shop --forks-only").await;
     let whole = "select count(*), sum(amount) + (select count(*) from there) from here";
 
+    let transfer = async |number: u64| {
+        let id = 1 + number * 7919 % 300_000;
+        let transfer = format!(
+            "update here set amount = amount - 1 where id = {id}; insert into there values (1)"
+        );
+        source.superuser.execute(&transfer).await;
+    };
+    // The refresh may take its snapshot before any of the others.
+    transfer(0).await;
     let transfers = async {
-        for number in 0_u64.. {
-            let id = 1 + number * 7919 % 300_000;
-            let transfer = format!(
-                "update here set amount = amount - 1 where id = {id}; insert into there values (1)"
-            );
-            source.superuser.execute(&transfer).await;
+        for number in 1.. {
+            transfer(number).await;
         }
     };
     let forks = async {

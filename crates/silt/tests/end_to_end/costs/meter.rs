@@ -1,7 +1,10 @@
 //! Reads the nodes' own counts of [waits](silt_base::waits) around each step.
 //!
-//! A cold cache, a retry or unlucky timing can add to a count, and nothing can take from it. So a
-//! step's cost is the least of several runs, and a busy machine only makes for more runs.
+//! A cold cache, a retry or unlucky timing often adds to a count. So a step's cost is the least of
+//! several runs, and a busy machine only makes for more runs.
+//!
+//! Seldom, a wait goes uncounted: background work has done the job first, or a slow commit is found
+//! in etcd before it is answered. So a count below the table's is believed only if two runs show it.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -63,19 +66,30 @@ impl Meter {
 
     /// The least of each operation, since what disturbs one leaves the others alone.
     fn least_by_operation(&self, step: &str) -> BTreeMap<&str, Counts> {
+        self.ranked_by_operation(step, 0)
+    }
+
+    /// Each count that is left least once the `rank` least are set aside.
+    fn ranked_by_operation(&self, step: &str, rank: usize) -> BTreeMap<&str, Counts> {
         let runs = &self.runs[step];
         let least = |operation: &str| {
             std::array::from_fn(|kind| {
                 let counts = runs.iter().map(|run| run.get(operation).map_or(0, |it| it[kind]));
-                counts.min().unwrap()
+                let mut counts = Vec::from_iter(counts);
+                *counts.select_nth_unstable(rank.min(runs.len() - 1)).1
             })
         };
         runs[0].keys().map(|operation| (operation.as_str(), least(operation))).collect()
     }
 
     fn cost(&self, step: &str) -> Counts {
-        let operations = self.least_by_operation(step);
-        std::array::from_fn(|kind| operations.values().map(|counts| counts[kind]).sum())
+        let (_, listed) = self.table.iter().find(|(name, _)| *name == step).unwrap();
+        let ranks = [0, 1].map(|rank| self.ranked_by_operation(step, rank));
+        std::array::from_fn(|kind| {
+            let [least, second] =
+                ranks.each_ref().map(|operations| operations.values().map(|it| it[kind]).sum());
+            listed[kind].clamp(least, second)
+        })
     }
 
     /// Whether more runs would tell nothing: no count is above the table's, or it stays there.

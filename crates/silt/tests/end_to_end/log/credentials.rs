@@ -44,7 +44,11 @@ async fn a_compute_commits_with_an_acceptor_that_never_knew_it_after_a_day_witho
     // Each stop makes a checkpoint. The second is the one that a writer would race with below.
     cluster.silt("node stop acceptor-3").await;
     cluster.kill_node("controller-1").await;
+    let earlier = cluster.log_of("acceptor-3").len();
     start_a_day_later(&cluster, "acceptor-3").await;
+    // With no controller to take its ticket, it counts only once both peers know of this start.
+    let has_told = async || cluster.log_of("acceptor-3")[earlier..].contains("no peer is left");
+    until("it has told them", has_told).await;
     cluster.silt("node stop acceptor-3").await;
     cluster.start_node("controller-1").await;
     let session = cluster.create_tenant("shop").await;
