@@ -6,7 +6,8 @@
 
 use std::sync::Arc;
 
-use silt_base::{Error, Result, Term};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use silt_base::{BootId, Error, NodeName, Result, Term};
 use silt_consensus::Claim;
 use silt_log_client::Head;
 
@@ -17,6 +18,8 @@ use crate::rows::{
     Branch, Change, Compute, DeletedBranch, Disposability, Key, RequestId, Timeline, TimelineRef,
     Transaction,
 };
+
+const POLLS_AT_ONCE: usize = 32;
 
 impl Branches {
     /// Ends the sole writer before `successor`, if it has not let go, and returns its claim's term.
@@ -172,6 +175,24 @@ impl Branches {
         // A writer that was recorded before that commit may not have made its claim yet.
         self.computes.await_start(branch.timeline).await?;
         self.release_claim(path).await.map(|()| branch)
+    }
+
+    /// Whether that run of `host` holds a claim. This asks the acceptors of every disposable fork.
+    pub async fn is_any_claimed_by(&self, host: NodeName, boot: BootId) -> Result<bool> {
+        let live = self.rows.scan(Key::<Branch>::all());
+        let deleted = self.rows.scan(Key::<DeletedBranch>::all());
+        let deleted = deleted.map_ok(|it| Branch { timeline: it.sealed, ..it.branch }).boxed();
+        let is_claimed = move |branch: Branch| async move {
+            if branch.disposability.may_have_claim()
+                && let Some(timeline) = self.rows.get(&Timeline::at(branch.timeline_ref())).await?
+                && let Some(claim) = self.history.log(&timeline).known_claim().await
+            {
+                return Ok((claim.holder.host, claim.holder.boot) == (host, boot));
+            }
+            Ok(false)
+        };
+        let answers = live.chain(deleted).map_ok(is_claimed).try_buffer_unordered(POLLS_AT_ONCE);
+        answers.try_any(std::future::ready).boxed().await
     }
 
     async fn release_claim(&self, path: BranchPath<'_>) -> Result<()> {

@@ -80,11 +80,13 @@ impl Branches {
         Self { quota: BranchQuota::new(rows.clone()), rows, nodes, history, computes }
     }
 
-    /// Gives a branch to `fork`, which has the tail of `rescued` that could not be checked.
+    /// Gives a branch to `fork`, which has the tail of `rescued` that could not be checked. `source`
+    /// names the branch of `rescued`, unless that timeline has ended.
     pub async fn name_tail(
         &self,
         transaction: &Transaction,
         rescued: TimelineId,
+        source: Option<&str>,
         fork: &Timeline,
     ) -> Result<()> {
         let name = tail_name(rescued);
@@ -93,7 +95,11 @@ impl Branches {
         }
         let now = Box::pin(self.history.clocks.now()).await?;
         Eras::of(transaction, rescued).await?.rescue(transaction, fork.id, fork.start, now);
-        put_branch(transaction, &new_branch(&name, fork, now.earliest()));
+        let source = Branch::at(fork.tenant.id, source.unwrap_or_default());
+        let source = transaction.get(&source).await?.filter(|it| it.timeline == rescued);
+        let has_superuser = source.is_some_and(|it| it.has_superuser);
+        let branch = Branch { has_superuser, ..new_branch(&name, fork, now.earliest()) };
+        put_branch(transaction, &branch);
         Ok(())
     }
 

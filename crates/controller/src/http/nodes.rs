@@ -102,12 +102,25 @@ async fn declare_off(
     Path(named): Path<Named>,
     Body(declared): Body<DeclareOff>,
 ) -> Reply<Done> {
-    let ended = EndedBoot { host: named.node.parse()?, boot: declared.boot.parse()? };
-    let runs = |node: &Known| node.row.boot == ended.boot && !node.is_silent();
-    if controller.nodes.roster().get(ended.host).is_some_and(runs) {
-        return Err(Error::conflict(format_args!("{} is still heard", ended.host)).into());
+    let (host, boot) = (named.node.parse()?, declared.boot.parse()?);
+    let latest = controller.nodes.roster().get(host).filter(|it| it.row.boot == boot).cloned();
+    if latest.as_ref().is_some_and(|node| !node.is_silent()) {
+        return Err(Error::conflict(format_args!("{host} is still heard")).into());
     }
-    audit(&controller, &call, "node.declare-off", ended.host).await?;
+    // Only claims remember an earlier run, or a host that was removed. They go once it is declared
+    // off, so that is looked up last.
+    let is_known = latest.is_some()
+        || controller.branches.is_any_claimed_by(host, boot).await?
+        || controller.rows.get(&EndedBoot::at(host, boot)).await?.is_some();
+    if !is_known {
+        return Err(Error::not_found(format_args!(
+            "no run {boot} of {host} is known to the catalog, or to the acceptors that answer; copy \
+             the command from the fork's error"
+        ))
+        .into());
+    }
+    audit(&controller, &call, "node.declare-off", host).await?;
+    let ended = EndedBoot { host, boot };
     controller.rows.write(|transaction| transaction.put(&ended)).await?;
     Ok(Json(Done {}))
 }

@@ -14,6 +14,7 @@ mod migrations;
 mod object_storage;
 mod old_catalog;
 mod old_restores;
+mod operators;
 mod restores;
 mod safeguards;
 mod second_opinions;

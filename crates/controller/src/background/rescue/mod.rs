@@ -128,7 +128,7 @@ impl Rescuer {
         }
         let kept = heir.as_ref().filter(|heir| !heir.is_aside).map_or(survey.end, |heir| heir.end);
         let outcome = match check_loss(kept, agreed) {
-            Ok(()) if self.record(timeline, survey.end, heir.as_ref()).await? => {
+            Ok(()) if self.record(timeline, survey.end, heir.as_ref(), agreed).await? => {
                 tracing::warn!(timeline = %timeline.id, %kept, "an operator gave up the later WAL");
                 return Ok(Some(kept));
             }
@@ -386,6 +386,7 @@ impl Rescuer {
         timeline: &Timeline,
         end: Lsn,
         heir: Option<&RescuedTimeline>,
+        agreed: &Rescue,
     ) -> Result<bool> {
         let record = self.rows.transact(|transaction| async move {
             let row = history::row_of(&transaction, timeline.reference()).await?;
@@ -402,7 +403,8 @@ impl Rescuer {
                 set_membership(&transaction, &self.nodes.roster(), &mut fork, members.clone());
                 transaction.put(&point.pin(Holder(id.0)));
                 if heir.is_some_and(|it| it.is_aside) {
-                    self.branches.name_tail(&transaction, row.id, &fork).await?;
+                    let source = agreed.branch.as_deref();
+                    self.branches.name_tail(&transaction, row.id, source, &fork).await?;
                 }
             }
             // Its WAL will never move, so it must not keep a survivor from being drained.
