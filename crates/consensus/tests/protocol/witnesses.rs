@@ -73,6 +73,8 @@ struct World {
     /// For each raise of any catalog, the one before it.
     parents: Vec<usize>,
     confirmed: Catalog,
+    /// Whether the checker also sees what a put confirms after its edition was settled.
+    judges_held_puts: bool,
     counts: BTreeMap<&'static str, u64>,
 }
 
@@ -97,6 +99,7 @@ impl World {
             late: Vec::new(),
             parents: vec![0],
             confirmed: Catalog::default(),
+            judges_held_puts: false,
             counts: BTreeMap::new(),
         }
     }
@@ -201,7 +204,8 @@ impl World {
                 }
                 // Left out: a put that is paused until a restored catalog has settled its edition.
                 // No rule tells that from a late put, with or without witnesses.
-                if raised.raises.newest().is_some_and(|it| !self.catalog.raises.has_settled(&it)) {
+                let is_judged = |it| self.judges_held_puts || !self.catalog.raises.has_settled(&it);
+                if raised.raises.newest().is_some_and(is_judged) {
                     self.confirm(raised);
                 }
                 Next::Choose
@@ -351,6 +355,18 @@ fn no_old_catalog_is_confirmed() {
         events.extend(counts.into_keys());
     }
     assert_eq!(events, [WITHOUT_STORE, BY_WITNESSES, BY_COPY, UNHEARD, REFUSED].into());
+}
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "an old catalog was confirmed")]
+fn a_put_that_is_held_up_through_a_restore_confirms_nothing() {
+    for seed in 0..SEEDS {
+        let mut world = World { judges_held_puts: true, ..World::new(seed) };
+        let mut controllers = [world.start(0), world.start(1)];
+        world.run(&mut controllers, STEPS);
+        assert!(!world.counts.contains_key(VIOLATION), "seed {seed}: {VIOLATION}");
+    }
 }
 
 #[test]

@@ -79,6 +79,26 @@ fn a_full_page_has_a_patch_whatever_its_command_ids() {
     }
 }
 
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "it stays in the scratch")]
+fn a_page_of_rows_that_hold_only_nulls_has_a_patch() {
+    let page = |stride: u32| {
+        let mut page = Page::empty(0);
+        for row in 0..291 {
+            let mut tuple = [7; 24];
+            XMIN.write(&mut tuple, RUNNING).unwrap();
+            CID.write(&mut tuple, stride.wrapping_mul(row * row)).unwrap();
+            INFOMASK.write(&mut tuple, XMAX_INVALID).unwrap();
+            page.append_item(&tuple).unwrap();
+        }
+        page
+    };
+    let patch = |stride| diff(Key { block: 1, ..Key::MIN }, &page(stride), &page(0), &finished());
+    patch(1).unwrap();
+    assert!(patch(0x9E37_79B9).is_some(), "it stays in the scratch");
+}
+
 #[test]
 fn a_frozen_row_is_no_hint() {
     let written = heap([(COMMITTED, 0, FROZEN)]);

@@ -136,3 +136,22 @@ fn a_resumed_writer_stops_when_acceptors_have_more_of_its_term() {
     assert!(proposer.failure().unwrap().to_string().contains("snapshot"));
     assert_eq!(proposer.saved(), start);
 }
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "committed log was overwritten")]
+fn a_resumed_writer_that_writes_more_than_it_forgot_loses_no_commit() {
+    let mut world = World::new(0, SERVERS, 3);
+    let id = world.begin(Goal::Lead, WRITER, world.membership());
+    world.run_for(10 * MOMENT);
+    let proposer = &world.actors[id].writer.as_ref().unwrap().proposer;
+    let (term, start) = (proposer.term(), proposer.end());
+    for to in world.membership().members.clone() {
+        world.inject(to, Action::Append { term, start, bytes: "undone;".into(), commit: start });
+    }
+    world.run_for(MOMENT);
+    world.append(id, "second;".into());
+    world.append(id, "third;".into());
+    // The world checks each commit that the writer acknowledges.
+    world.run_for(RESTORE);
+}
