@@ -25,3 +25,6 @@ It took a run to be on a machine only if the run had its URL before the fault. B
 In those 2,280 runs, seven "failed elsewhere", all as a zone was killed. The killed host's own log showed five of their computes started, and for
 the other two the acceptors held that host's claim. A failed run that was due before the fault now also counts as on the machine if the cluster
 names that machine's host for its compute. A run that succeeds is judged as before, so no delay is excused.
+
+A fault of a gateway alone excuses no run in this way. The benchmark cannot tell a compute that was placed just before the fault from one placed just after it,
+which should count as a failure. So it reports how many runs this rule alone has excused, as `FAULT_excused_by_host_alone`.

@@ -45,7 +45,7 @@ struct Period {
     struck: Instant,
     ended: Instant,
     machines: Vec<String>,
-    /// The compute hosts on them.
+    /// The compute hosts on them, unless the fault has spared those.
     hosts: Vec<NodeName>,
 }
 
@@ -127,12 +127,14 @@ async fn strike_each(
         sleep_until((struck + options.outage).into()).await;
         call(script, &["mend"]).await?;
         ended = Instant::now().max(began + options.outage + options.recovery);
+        let spares_hosts = matches!(name.as_str(), "kill:gateway" | "freeze:gateway");
         let name = match options.faults[..index].iter().filter(|it| *it == name).count() {
             0 => name.clone(),
             earlier => format!("{name}:{}", earlier + 1),
         };
         let is_hit = |node: &&Node| {
             node.role == NodeRole::Compute
+                && !spares_hosts
                 && machines.iter().any(|it| node.address.starts_with(&format!("{it}:")))
         };
         let hosts = nodes.iter().filter(is_hit).map(|node| node.name).collect();
@@ -191,6 +193,9 @@ fn summarize(report: &mut Report, periods: &[Period], runs: &[Checked]) {
             let failed = on_it.iter().filter(|run| run.outcome.is_err()).count();
             report.figure(format!("{}_runs_on_it", period.name), on_it.len() as f64);
             report.figure(format!("{}_failed_runs_on_it", period.name), failed as f64);
+            // Some of these may have been placed on the host just after it was hit.
+            let doubtful = on_it.iter().filter(|run| !run.was_led_to(period)).count();
+            report.figure(format!("{}_excused_by_host_alone", period.name), doubtful as f64);
         }
     }
     report.figure("runs", runs.len() as f64);
@@ -215,17 +220,20 @@ impl Checked<'_> {
         periods.iter().rposition(|period| period.began <= ended).unwrap_or(0)
     }
 
-    /// Whether it had its URL before the fault, and that led to a machine that was hit. A fork's
-    /// compute starts before its URL is returned, and need not be beside the first gateway. So a run
-    /// that was under way and has failed also counts if the cluster says that its compute was there.
-    fn was_on_a_machine_of(&self, period: &Period) -> bool {
-        let trace = self.run.trace.lock();
-        let was_led_there = trace.forked.as_ref().is_some_and(|(forked, branch)| {
+    /// Whether it had its URL before the fault, and that led to a machine that was hit.
+    fn was_led_to(&self, period: &Period) -> bool {
+        self.run.trace.lock().forked.as_ref().is_some_and(|(forked, branch)| {
             *forked <= period.struck
                 && period.machines.iter().any(|it| branch.url.contains(&format!("@{it}:")))
-        });
-        let ran_there = trace.host.as_ref().is_some_and(|host| is_among(host, &period.hosts));
-        was_led_there || self.outcome.is_err() && self.due <= period.struck && ran_there
+        })
+    }
+
+    /// A fork's compute starts before its URL is returned, and need not be beside the first gateway. So
+    /// a run that was under way and has failed also counts if the cluster says that its compute was there.
+    fn was_on_a_machine_of(&self, period: &Period) -> bool {
+        let ran_there =
+            self.run.trace.lock().host.as_ref().is_some_and(|it| is_among(it, &period.hosts));
+        self.was_led_to(period) || self.outcome.is_err() && self.due <= period.struck && ran_there
     }
 }
 
