@@ -242,7 +242,9 @@ async fn a_commit_does_not_wait_out_its_timeout_when_its_member_or_the_leader_fr
         let outcome;
         (outcome, members) = tokio::join!(transaction.commit(), election);
         if let Err(error) = outcome {
-            assert!(!error.to_string().ends_with("unavailable: no answer"), "{error}");
+            let is_unexcused = |text| error.to_string().contains(text);
+            assert!(!["unavailable: no answer", "agree"].into_iter().any(is_unexcused), "{error}");
+            assert!(error.is_retryable(), "{error}");
         }
         send_signal(members[frozen].pid(), Signal::CONT);
         until_all_serve(&members).await;

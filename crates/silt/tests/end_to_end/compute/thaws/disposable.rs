@@ -4,7 +4,8 @@ use std::fs;
 
 use silt_api::{CreateBranch, UpdateBranch};
 use silt_base::ErrorKind;
-use silt_testkit::{Cluster, PATIENCE, Session, until};
+use silt_testkit::{Cluster, Credentials, PATIENCE, Session, until};
+use silt_wire::protocol::compute;
 use tokio::time::timeout;
 
 use super::{Freeze, READ};
@@ -109,6 +110,19 @@ async fn a_login_while_its_host_counts_as_down_does_not_end_its_run() {
     let api = cluster.api().await;
     until("its compute is shown", async || api.compute("shop", "run").await.is_ok()).await;
     assert_eq!(session.number("update rows set n = n + 1 returning n").await, 8);
+}
+
+#[tokio::test]
+async fn a_late_cancel_of_its_start_does_not_end_its_run() {
+    let (Freeze { cluster, .. }, session) = Freeze::disposable("").await;
+    let running = cluster.api().await.compute("shop", "run").await.unwrap();
+    let controller = Credentials::of_controller(&cluster, "shop").await;
+    let host = compute::Client::new(&controller.dialer, running.host);
+    assert!(host.cancel_start(running.id).await.unwrap().is_some());
+    assert_eq!(session.number("update rows set n = n + 1 returning n").await, 8);
+
+    cluster.silt("compute stop shop/run --kill").await;
+    assert!(host.cancel_start(running.id).await.unwrap().is_none());
 }
 
 #[tokio::test]
