@@ -136,6 +136,13 @@ pub enum Operation {
     },
     Page(Page),
     Nap(Nap),
+    /// The rows from 1 to `committed` were committed asynchronously, and a fork was made. It has
+    /// `rows` of them, up to `last`. The span covers the newest commit and the fork.
+    AsynchronousCommit {
+        committed: u64,
+        rows: u64,
+        last: u64,
+    },
     /// The position that Silt gave for a time after the commit of `write` and before that of `next`.
     Time {
         write: WriteId,
@@ -353,6 +360,10 @@ pub enum FaultKind {
     /// Acceptors lose their disks for good, or seem to, and an operator steps in.
     #[value(skip)]
     LostDisks,
+    /// A node got SIGTERM, and SIGINT or SIGKILL if it was slow to drain. Only when asked for.
+    Termination,
+    /// Nothing happens and nothing is recorded, so nothing is excused. Only when asked for.
+    Calm,
     /// Postgres and a page server crash, and no fault is recorded, so the check must fail. It is
     /// caused only when it is asked for.
     UnrecordedCrash,

@@ -64,6 +64,7 @@ pub fn kind_of(operation: &Operation) -> Option<&'static str> {
         Operation::Truncations { .. } => "series of truncations",
         Operation::Stay { problem: None } => "stays on new forks",
         Operation::Nap(_) => "stops with unlogged rows",
+        Operation::AsynchronousCommit { .. } => "forks after asynchronous commits",
         Operation::Lookup { .. } => "lookups",
         Operation::Trespass { way: Trespass::ReadOnlyUrl, .. } => "writes to the past",
         Operation::Trespass { .. } => "uses of an old password",

@@ -1,5 +1,6 @@
 //! Judges a record against each promise, without touching a cluster.
 
+mod asynchronous;
 mod branches;
 mod chains;
 mod coverage;
@@ -38,6 +39,7 @@ pub enum Promise {
     MajorityOrNothing,
     HistoryIsKept,
     CleanStopsKeep,
+    ForksHaveAsynchronousCommits,
     NoTrespass,
     ServiceReturns,
     RestartsFailNoRun,
@@ -100,6 +102,7 @@ fn judge(events: &[Event], faults: &[Fault]) -> Verdict {
     times::judge(events, &chains, &mut verdict);
     log::judge(events, &mut verdict);
     naps::judge(events, faults, &mut verdict);
+    asynchronous::judge(events, faults, &mut verdict);
     outages::judge(events, faults, &mut verdict);
     restarts::judge(events, faults, &mut verdict);
     refusals::judge(events, &chains, faults, &mut verdict);

@@ -19,6 +19,7 @@ impl Promise {
             Self::MajorityOrNothing => "promise 5, no commit without a majority",
             Self::HistoryIsKept => "the history window is kept",
             Self::CleanStopsKeep => "only a clean stop keeps unlogged rows",
+            Self::ForksHaveAsynchronousCommits => "a fork has asynchronous commits",
             Self::NoTrespass => "old passwords and read-only URLs write nothing",
             Self::ServiceReturns => "service returns",
             Self::RestartsFailNoRun => "a rolling restart fails no run",

@@ -361,3 +361,18 @@ fn only_a_fault_lets_a_clean_stop_lose_unlogged_rows_and_nothing_excuses_stale_o
     nap(true, 4, 8).breaks_under(&fault, &broken);
     nap(true, 0, 7).breaks_under(&fault, &broken);
 }
+
+#[test]
+fn only_a_fault_or_a_long_wait_lets_a_fork_lack_asynchronous_commits_and_then_only_the_newest() {
+    let fork =
+        |rows, last| Story::new().then(Operation::AsynchronousCommit { committed: 3, rows, last });
+    let fault = [always(FaultKind::Pause)];
+    fork(3, 3).breaks(&[]);
+    fork(2, 2).breaks(&[ForksHaveAsynchronousCommits]);
+    fork(2, 2).breaks_under(&fault, &[]);
+    fork(2, 3).breaks_under(&fault, &[ExactBranches]);
+    fork(4, 4).breaks_under(&fault, &[ExactBranches]);
+    let mut slow = fork(2, 2);
+    slow.0.last_mut().unwrap().span.end += SECOND;
+    slow.breaks(&[]);
+}

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
@@ -13,6 +14,8 @@ use tokio::process::{Child, Command};
 /// Where an acceptor keeps a file that outlives its process and not its machine.
 const MEMORY: &str = "/dev/shm";
 const COPY: &str = "copy";
+/// Far longer than any run of the workload, and than any fault.
+pub const STOP_PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {

@@ -8,11 +8,11 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use rustix::process::{Signal, kill_process};
 use silt_base::{Error, Result};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::cluster::Cluster;
 use super::network::{Barrier, Cut};
-use super::node::{Kind, Node};
+use super::node::{Kind, Node, STOP_PATIENCE};
 use super::{clock, disk, drain, etcd};
 use crate::record::{Fault, FaultKind, Span, now};
 
@@ -71,6 +71,8 @@ impl<'a> Strike<'a> {
             FaultKind::Retirement | FaultKind::Drain => self.drain().await?,
             FaultKind::DamagedObjects => Some(self.damage_objects().await?),
             FaultKind::SkewedClock => Some(self.skew_the_clock().await?),
+            FaultKind::Termination => self.terminate().await?,
+            FaultKind::Calm => None,
             FaultKind::UnrecordedCrash => self.crash().await,
             FaultKind::PowerLoss
             | FaultKind::RollingRestart
@@ -122,6 +124,20 @@ impl<'a> Strike<'a> {
         let span = self.hold(length).await;
         nodes.iter().try_for_each(|node| node.start())?;
         Ok(span)
+    }
+
+    async fn terminate(&mut self) -> Result<Option<Span>> {
+        let (node, start) = (self.node, now());
+        let Some(pid) = node.pid() else { return Ok(None) };
+        let mut ended = std::pin::pin!(node.until_ended(Some(Signal::TERM)));
+        if timeout(self.any_length(), &mut ended).await.is_err() {
+            let signal = if self.random.random() { Signal::INT } else { Signal::KILL };
+            let _ = kill_process(pid, signal);
+            let hung = |_| Error::internal(format_args!("{} did not stop", node.name));
+            timeout(STOP_PATIENCE, ended).await.map_err(hung)??;
+        }
+        node.start()?;
+        Ok(Some(Span::since(start)))
     }
 
     async fn pause(&mut self, nodes: &[&Node], length: Option<Duration>) -> Span {

@@ -12,12 +12,10 @@ use silt_base::{Error, Result};
 use tokio::time::timeout;
 
 use super::cluster::Cluster;
-use super::node::{Kind, Node};
+use super::node::{Kind, Node, STOP_PATIENCE};
 use super::operator;
 use crate::record::{Fault, FaultKind, Recorder, Span, now};
 
-/// Far longer than any run of the workload.
-const STOP_PATIENCE: Duration = Duration::from_secs(120);
 /// No run lives on these, so a kill of one excuses nothing, and is recorded as a plain restart.
 const REDUNDANT: [Kind; 3] = [Kind::Controller, Kind::Acceptor, Kind::Pageserver];
 

@@ -1,5 +1,6 @@
 //! Real clients that record what they send and what comes back, and judge nothing.
 
+mod asynchronous;
 mod branches;
 mod history;
 mod lane_writer;
@@ -106,6 +107,7 @@ impl Workload {
         workload.spawn(SMALLEST_TENANT, Client::repeat_requests);
         workload.spawn(SMALLEST_TENANT, Client::truncate_often);
         workload.spawn(SMALLEST_TENANT, Client::take_naps);
+        workload.spawn(SMALLEST_TENANT, Client::commit_asynchronously);
         Ok(workload)
     }
 

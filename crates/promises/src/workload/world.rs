@@ -139,7 +139,11 @@ impl World {
     }
 
     pub fn record(&self, start: Time, operation: Operation) {
-        self.recorder.append(&Event { span: Span::since(start), operation });
+        self.record_span(Span::since(start), operation);
+    }
+
+    pub fn record_span(&self, span: Span, operation: Operation) {
+        self.recorder.append(&Event { span, operation });
     }
 
     /// The position that `at` means. For a time that is Silt's `answer`, which is recorded.
