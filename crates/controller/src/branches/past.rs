@@ -21,7 +21,7 @@ impl Branches {
     ) -> Result<(Branch, Timeline, Point)> {
         let resolve = self.rows.transact(|transaction| async move {
             let (branch, timeline) = self.open_at(&transaction, path, at).await?;
-            let point = self.point(&transaction, &branch, &timeline, at).await?;
+            let point = self.point_to_read(&transaction, &branch, &timeline, at).await?;
             Ok((branch, timeline, point))
         });
         resolve.await
@@ -47,9 +47,21 @@ impl Branches {
         }
     }
 
+    /// Like [`Branches::point_to_read`], with the author that a pin needs.
+    pub async fn point(
+        &self,
+        transaction: &Transaction,
+        branch: &Branch,
+        timeline: &Timeline,
+        at: Option<At>,
+    ) -> Result<Point> {
+        let point = self.point_to_read(transaction, branch, timeline, at).await?;
+        if at.is_some() { self.history.with_author(point).await } else { Ok(point) }
+    }
+
     /// [`history::History::resolve`] for a branch, whose past ends at its fork once its parent is
     /// deleted. The lineage does not show that if the parent had written nothing.
-    pub async fn point(
+    async fn point_to_read(
         &self,
         transaction: &Transaction,
         branch: &Branch,

@@ -111,7 +111,7 @@ impl History {
     pub async fn head(&self, timeline: &Timeline) -> Result<TermLsn> {
         let log = self.log(timeline);
         let head = log.head_in_detail().await?;
-        if !head.lacks_asynchronous_commits {
+        if !head.lacks_asynchronous_commits || planted::is_on("head-skips-asynchronous-commits") {
             return Ok(head.saved);
         }
         Box::pin(self.computes.save_commits(timeline.id)).await?;
@@ -189,17 +189,21 @@ impl History {
         if !matches!(at, Some(At::Position(_))) {
             self.search.check_known(timeline).await?;
         }
-        let mut point = match at {
+        match at {
             None => {
                 let TermLsn { position, author } = self.head(timeline).await?;
                 let point = self.kept_point(transaction, timeline, position).await?;
-                return Ok(Point { author: author.max(point.author), ..point });
+                Ok(Point { author: author.max(point.author), ..point })
             }
             Some(At::Position(lsn)) => {
-                Box::pin(self.point_at_lsn(transaction, timeline, lsn)).await?
+                Box::pin(self.point_at_lsn(transaction, timeline, lsn)).await
             }
-            Some(At::Time(time)) => self.point_at(transaction, timeline, time).await?,
-        };
+            Some(At::Time(time)) => self.point_at(transaction, timeline, time).await,
+        }
+    }
+
+    /// For a point of the past that is to be pinned. It may wait for acceptors that are silent.
+    pub async fn with_author(&self, mut point: Point) -> Result<Point> {
         if self.lacks_proof(&point).await? {
             point.author = self.log(&point.timeline).author_of(point.position).await;
         }

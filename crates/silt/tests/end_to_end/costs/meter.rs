@@ -124,7 +124,7 @@ pub struct Monitors {
 }
 
 impl Monitors {
-    async fn of(cluster: &Cluster) -> Self {
+    pub async fn of(cluster: &Cluster) -> Self {
         let http = reqwest::Client::builder().no_proxy().danger_accept_invalid_certs(true);
         let status = cluster.json("status").await;
         let nodes = status["nodes"].as_array().unwrap().iter();
@@ -147,7 +147,7 @@ impl Monitors {
         join_all(self.urls.iter().map(scrape)).await.concat().lines().filter_map(parse).collect()
     }
 
-    async fn waits(&self) -> BTreeMap<String, Counts> {
+    pub async fn waits(&self) -> BTreeMap<String, Counts> {
         let mut waits = BTreeMap::<_, Counts>::new();
         for (labels, count) in self.series("silt_operation_waits_total").await {
             let [operation, on] = labels.try_into().unwrap();

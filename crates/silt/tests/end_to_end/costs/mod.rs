@@ -2,6 +2,7 @@
 
 mod frozen_objects;
 mod meter;
+mod past;
 mod psql;
 
 use silt_api::{At, CreateBranch, CreateTenant};
