@@ -44,7 +44,7 @@ fuzz: test-programs ## Run random SQL, forks and kills in step with stock Postgr
 	target/debug/silt-fuzz $(if $(LENGTH),--length $(LENGTH)) $(if $(SEED),--seed $(SEED)) \
 		$(if $(JOBS),--jobs $(JOBS)) $(if $(REPLAY),--replay $(REPLAY)) $(FLAGS)
 
-planted-bugs: test-programs ## Plant known bugs, and see that the check of the promises and the fuzzer notice
+planted-bugs: test-programs ## Plant known bugs, and see that the check of the promises and the fuzzer notice; takes JOBS=3
 	scripts/planted-bugs.sh
 
 lint: setup-tests ## Check the formatting, and run the linters and the type checker

@@ -1,64 +1,57 @@
 #!/usr/bin/env bash
-# Breaks each of the five promises in turn, and fails unless the check blames that promise. Then
-# switches off the fixes for two wrong answers of 0.1, has the page cache serve stale pages, and fails
-# unless the fuzzer finds each.
+# Plants each bug, or those that are named, and fails unless the check of the promises or the fuzzer
+# makes the right complaint about it. JOBS says how many run at once.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-expect_caught() {
-  local promise=$1 bug=$2 faults=$3
-  local record=target/promises/$bug
-  rm -rf "$record"
-  SILT_PLANTED_BUG=$bug target/debug/silt-promises local "$record" --length 40s --faults "$faults" || true
-  grep -q "^BROKEN  promise $promise," "$record/verdict.txt" || {
-    echo "The check missed $bug." >&2
-    exit 1
-  }
-}
+BUGS=(
+  sequence-log-count brin-hole changed-page-is-closed-late fork-reads-its-parents-changed-page
+  nodes-do-not-drain new-format-before-the-version unrecorded-crash
+  acknowledge-on-send deposed-writer-acknowledges pages-come-from-the-newest-position
+  fork-ignores-its-position one-acceptor-commits head-skips-asynchronous-commits
+)
 
-expect_caught 1 acknowledge-on-send blackout
-expect_caught 2 deposed-writer-acknowledges kill
-expect_caught 3 pages-come-from-the-newest-position kill
-expect_caught 4 fork-ignores-its-position kill
-expect_caught 5 one-acceptor-commits no-majority
-echo "The check caught all five bugs."
-
-record=target/promises/unrecorded-crash
-rm -rf "$record"
-target/debug/silt-promises local "$record" --length 40s --seed 1 --faults unrecorded-crash || true
-for promise in 'no node panics' 'no compute ends'; do
-  grep -q "^BROKEN  $promise" "$record/verdict.txt" || {
-    echo "The check missed a crash that broke: $promise." >&2
-    exit 1
-  }
-done
-echo "The check caught the crashes of Postgres and of a node."
-
-record=target/promises/bad-upgrade
-upgrade() {
-  rm -rf "$record"
-  target/debug/silt-promises local "$record" --seed 1 --upgrade-to target/debug/examples/next-release || true
-}
-SILT_DRAIN_TIMEOUT=0s upgrade
-grep -q '^BROKEN  a rolling restart' "$record/verdict.txt"
-SILT_PLANTED_BUG=new-format-before-the-version upgrade
-grep -q 'has the unknown format' "$record/controller-2.log"
-echo "The check caught nodes that do not drain, and a format that came too early."
-
+check() { target/debug/silt-promises local "$record" "$@" >"$record.txt" 2>&1 || true; }
+strike() { SILT_PLANTED_BUG=$bug check --length 40s --faults "$@"; }
+upgrade() { SILT_PLANTED_BUG=$bug check --seed 1 --upgrade-to target/debug/examples/next-release; }
 # The fuzzer is told nothing of the bug, and stops at its first failure.
-expect_fuzzed() {
-  local bug=$1 complaint=$2
-  local verdict=target/fuzz/$bug.txt
-  mkdir -p target/fuzz
-  SILT_PLANTED_BUG=$bug target/debug/silt-fuzz --length 10m --seed 1 --output "target/fuzz/$bug" | tee "$verdict" || true
-  grep -Eq "$complaint" "$verdict" || {
-    echo "The fuzzer missed $bug." >&2
-    exit 1
-  }
+fuzz() {
+  SILT_PLANTED_BUG=$bug target/debug/silt-fuzz --length 10m --seed 1 --output "$record" >"$record.txt" 2>&1 || true
+}
+says() { grep -Eq "$1" "$record.txt"; }
+broke() { says "^BROKEN  $1"; }
+
+is_caught() {
+  case $bug in
+    acknowledge-on-send) strike blackout && broke 'promise 1,' ;;
+    deposed-writer-acknowledges) strike kill && broke 'promise 2,' ;;
+    pages-come-from-the-newest-position) strike kill && broke 'promise 3,' ;;
+    fork-ignores-its-position) strike kill && broke 'promise 4,' ;;
+    one-acceptor-commits) strike no-majority && broke 'promise 5,' ;;
+    head-skips-asynchronous-commits)
+      SILT_POSTGRES_SETTINGS=wal_writer_delay=10s strike calm && broke 'a fork has asynchronous commits' ;;
+    unrecorded-crash) strike unrecorded-crash --seed 1 && broke 'no node panics' && broke 'no compute ends' ;;
+    nodes-do-not-drain) SILT_DRAIN_TIMEOUT=0s upgrade && broke 'a rolling restart' ;;
+    new-format-before-the-version) upgrade && grep -q 'has the unknown format' "$record/controller-2.log" ;;
+    sequence-log-count) fuzz && says 'FAILED .* sequence .* went back|^  Silt: .*q[0-9]_pkey' ;;
+    brin-hole) fuzz && says '^  Silt: .*BRIN summary .* is not in the range map' ;;
+    changed-page-is-closed-late | fork-reads-its-parents-changed-page) fuzz && says FAILED ;;
+    *) echo "There is no bug named $bug." >&2 && exit 2 ;;
+  esac
 }
 
-expect_fuzzed sequence-log-count 'FAILED .* sequence .* went back|^  Silt: .*q[0-9]_pkey'
-expect_fuzzed brin-hole '^  Silt: .*BRIN summary .* is not in the range map'
-expect_fuzzed changed-page-is-closed-late 'FAILED'
-expect_fuzzed fork-reads-its-parents-changed-page 'FAILED'
-echo "The fuzzer found all four bugs."
+[ $# -gt 0 ] || set -- "${BUGS[@]}"
+if [ $# -gt 1 ]; then
+  printf '%s\n' "$@" | xargs --max-procs "${JOBS:-1}" --max-args 1 scripts/planted-bugs.sh
+  echo "All $# bugs were caught."
+  exit
+fi
+
+bug=$1 record=target/planted-bugs/$1-$(date +%Y%m%d-%H%M%S)
+mkdir -p target/planted-bugs
+if is_caught; then
+  echo "caught  $bug, in $SECONDS s"
+else
+  echo "MISSED  $bug, in $SECONDS s: see $record.txt"
+  exit 1
+fi
