@@ -247,7 +247,12 @@ async fn a_host_that_was_declared_off_and_came_back_keeps_its_later_claims() {
 
     let api = cluster.api().await;
     let other = if host == "compute-1" { "compute-2" } else { "compute-1" };
-    api.drain_node(other).await.unwrap();
+    // Its report may have come before its first heartbeat.
+    let is_drained = async || match api.drain_node(other).await {
+        Err(error) if error.to_string().contains("other compute nodes to be up") => false,
+        drained => drained.map(|_| true).unwrap(),
+    };
+    until("it counts as up, so the other can be drained", is_drained).await;
     let start = async || cluster.try_silt("compute start shop/run").await.code == Some(0);
     until("it runs there again", start).await;
     api.resume_node(other).await.unwrap();
