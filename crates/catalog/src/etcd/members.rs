@@ -12,7 +12,8 @@ use etcd_client::Txn;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use silt_base::{Error, Result, waits};
+use silt_base::waits::{self, On, Waits};
+use silt_base::{Error, Result};
 
 use super::member::{EtcdRevision, Member, Query, unavailable};
 use crate::Entry;
@@ -133,6 +134,8 @@ impl Members {
                 biased;
                 revision = self.all[member].commit(request) => revision?,
                 outcome = waits::uncounted(Box::pin(self.watch_commit(member, &probe, &written))) => {
+                    // The commit and the read that showed it. A count must never read low.
+                    waits::add(Waits::default().plus(2, On::Catalog));
                     return outcome.map(|()| true);
                 }
             };

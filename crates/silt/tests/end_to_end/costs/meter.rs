@@ -3,8 +3,8 @@
 //! A cold cache, a retry or unlucky timing often adds to a count. So a step's cost is the least of
 //! several runs, and a busy machine only makes for more runs.
 //!
-//! Seldom, a wait goes uncounted: background work has done the job first, or a slow commit is found
-//! in etcd before it is answered. So a count below the table's is believed only if two runs show it.
+//! Seldom, a wait goes uncounted: background work has done the job first. So a count below the
+//! table's is believed only if two runs show it.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
