@@ -38,3 +38,16 @@ fn return_free_memory() {
     // SAFETY: it has no preconditions, and any thread may call it at any time.
     unsafe { libmimalloc_sys::mi_collect(true) };
 }
+
+#[cfg(test)]
+mod tests {
+    /// Fails if the flag in `.cargo/config.toml` has not reached the allocator's build.
+    #[test]
+    fn no_thread_keeps_a_page_for_large_buffers() {
+        // In such a page this would get a slot of 160 KiB.
+        let buffer = std::hint::black_box(vec![0u8; 130 << 10]);
+        // SAFETY: the buffer is alive, and comes from this allocator.
+        let usable = unsafe { libmimalloc_sys::mi_usable_size(buffer.as_ptr().cast()) };
+        assert!(usable < 160 << 10, "{usable}");
+    }
+}
