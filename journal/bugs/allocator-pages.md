@@ -28,7 +28,7 @@ The last change did not lower the peak. It stays, since it bounds a layer's buff
 
 ## Cost, and what is left
 
-The switch exists only at compile time, so `.cargo/config.toml` sets it, for every role. A build with its own `CPPFLAGS`, or from outside the
+The switch exists only at compile time, so `.cargo/config.toml` sets it, for every role, in place of any other `CPPFLAGS`. A build from outside the
 repository, lacks it. A test in `serve/memory.rs` then fails.
 
 The run with 20 GiB was not repeated. Several tenants that load at once can have twice as many merges and uploads as one. On paper those
