@@ -4,8 +4,9 @@
 
 1. What is the excess of the full fleet, 2,000 tenants of up to 10 GB, when each role has its own machine? Do its slowest runs wait for the same things?
 2. How many runs an hour does a cluster carry beside busy primaries, how does that grow with machines, and does it hold through the loss of a zone?
+3. Does [prefetching joins](prefetching-joins.md) cut the 10 GB tenant's reads as it does a smaller one's, and what is the excess of release 0.2?
 
-The first needs the 14 machines and 56 cores on which `76ae5b6` was measured.
+The first and the last need the 14 machines and 56 cores on which `76ae5b6` was measured.
 
 ## Two turns of the full fleet
 
