@@ -74,3 +74,37 @@ These are single turns on such a machine. The first two rows use a store in memo
 
 Imports have not been timed in a release build. [Capacity](../docs/capacity.md) has bursts. The hard cases have figures only for
 [earlier commits](performance-of-earlier-commits.md), which do not describe this code.
+
+## Short turns just before the release
+
+These are of `9495da4`, built with `-DMI_ENABLE_LARGE_PAGES=0`, on such a machine. Each benchmark had one turn, as had the points of [the plots](../docs/performance.md#with-load-size-and-distance).
+The machine waited 40 s for processors during the three points by load, and 14 s during the far `commit`. The point at 5.9 ms ended with status 1, for the primary's rate.
+`cold` was cut off in its third round when time ran out, and `start`, `hot-page`, `pages`, `ingest` and `failover` were not run.
+
+| `far.sh bench bulk --bytes 2GiB` | `c98fc3f` | After [the changes to sending WAL](sending-bulk-wal.md) |
+|---|---|---|
+| WAL, MB/s | 89 | 106 |
+| An index build; a rewrite, MB/s | 610; 68 | 692; 73 |
+| The slowest fork | 261 | 648 |
+| Writes that the compute host slowed | 0 | 1,511 |
+
+| `commit --seconds 1 --scale 20`, a second in three rounds | Stock | Stock with standbys | Silt |
+|---|---|---|---|
+| Local: TPC-B, 1 client | 639, 585, 642 | 451, 440, 475 | 319, 283, 279 |
+| TPC-B, 16 clients | 6,889, 7,131, 7,023 | 4,552, 4,673, 4,416 | 2,230, 2,184, 2,224 |
+| Selects, 16 clients | 66,189, 69,600, 67,969 | | 21,429, 21,686, 21,377 |
+| Far: TPC-B, 1 client | | 63, 63, 62 | 39, 38, 38 |
+| TPC-B, 16 clients | | 874, 860, 884 | 487, 492, 505 |
+| Selects, 16 clients | | | 3,676, 3,668, 2,681 |
+
+They replaced these rows of the table of goals. The setup *small* had 8 cores, so its ratios cannot be compared with those on 32.
+
+| Benchmark | Measure | Goal | Result | Setup | Commit |
+|---|---|---|---|---|---|
+| `pr-run --runs 100` | its p99 for eight small tenants; no figure for a burst | 50 ms | **165 ms** | local | `43b55e1` |
+| `pr-run --floor` | a run's processor time, over the floor's | 1.5× | **1.8×** | small | `10548f1` |
+| `commit --seconds 2 --scale 20` | TPC-B over stock with standbys: 1 client; 16 | 0.7× | **0.60×; 0.54×** | far | `43b55e1` |
+| `commit` | TPC-B over stock: 1 client; 16 | 0.9× | **0.63 to 0.67×; 0.55 to 0.69×** | small | `d6c68df` |
+| `commit` | selects with 16 clients, over stock | 0.9× | **0.88, 0.82, 0.82×** | small | `d6c68df` |
+| `commit` | connecting to an awake branch, over stock | 1.2× | **1.27×** | small | `e8872cd` |
+| `bulk` | WAL loaded on one branch, in turns that were cut short at 13 GB or less | 200 MB/s | **75 to 107 MB/s** | far | about `963f3ff` |
