@@ -163,4 +163,4 @@ include runs that were turned away, of which the lower limits had more, but unde
 A lower limit on all computes would let a few long jobs keep everyone out. So it counts only those
 under two seconds old, one to a core, and only while no core is idle. With that,
 `pr-run --burst --runs 400` turned 78 away, and finished about 36,000 an hour. The primary kept its
-rate, at a commit p99 of 11.6 ms, against 1.9 without runs and 47 before this round.
+rate, at a commit p99 of 11.6 ms, against 1.9 without runs and 47 before these changes.

@@ -52,7 +52,7 @@ with assertions, TLS, three acceptors and the tiny limits. No run lost an acknow
 | one machine, 8 cores, release, four acceptors | `a6d0b40` | 29 min⁵ | 1457 | 273 | 1,294,982 | all kept |
 | separate machines, release | `a6d0b40` | 32 min | 1458 | 152 | 1,000,120 | all kept |
 | one machine, 8 cores, release, four acceptors | `c6d5c05` | 55 min | 1558 | 566 | 2,830,247 | all kept |
-| *From here on with passwords, and the second reader's rules:* | | | | | | |
+| *From here on with passwords, and the review's rules:* | | | | | | |
 | one machine, 6 cores, release, no TLS | `6ea0826` | 10 min | 1619 | 105 | 513,314 | all kept |
 | one machine, 6 cores, release, four acceptors | `14da845` | 15 min | 1630 | 154 | 687,216 | all kept |
 | separate machines, release | `9566d17` | 5 min | 1646 | 13 | 209,077 | all kept |
@@ -73,7 +73,7 @@ with tiny limits, and 4,873,116 replayed blocks without a mismatch.
 The two-minute form that CI runs passed on two cores twelve times of twelve as root, and on `a23f1c5`
 five times of five as an ordinary user. With migrations it passed ten times of ten as root, four of
 them with CI's seed. There the final examination took up to 59 of its 120 seconds, so migrations now
-shrink with the number of cores, which brought it to 47. With passwords and the second reader's rules, just
+shrink with the number of cores, which brought it to 47. With passwords and the review's rules, just
 before `6ea0826`, it passed ten times of ten, six of them with CI's seed. The rarest answer that it
 must hold came 16 times.
 
@@ -228,7 +228,7 @@ examination took 19 s, and there too 16 attempts got no answer from a node at fi
   no fault. Nobody looked at those runs until they were due, which cost an hour's
   run. Later runs met the refusal again, and went on.
 
-A second reader then asked of each rule how it could pass on a broken system, and found five ways.
+A review then asked of each rule how it could pass on a broken system, and found five ways.
 Nothing shows that any of them had hidden a bug. The same reader added the client that rotates
 passwords; with a rotation that neither stopped nor fenced, it saw 47 trespasses in 30 s.
 
@@ -244,7 +244,7 @@ The last bound was first held against the record of seed 1558: none of its 13,19
 even a moment early. A third reader went through these changes, and found no rule looser. One weakness
 stays: a trespass counts as refused whatever the error, a timeout too. `errors.txt` tells them apart.
 
-## Tests that had changed without a second reader
+## Tests that had changed without a review
 
 | Change | As strict as before? | What was done |
 |---|---|---|

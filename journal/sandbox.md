@@ -34,7 +34,7 @@ and `pivot_root` 6%.
   fork's score, and a second pass follows each change of priority.
 - An ordinary user may renice one session in 100 ms on the whole machine, so that is retried.
 
-**What a second reader found.** Each came from reading the code, by asking what the host shares
+**What a review found.** Each came from reading the code, by asking what the host shares
 with a compute beyond files.
 - The host's own SQL session buffered whatever Postgres sent, up to 2 GiB a message. It now reads 1 MiB.
 - Turns for large WAL records were shared by an eighth of all tenants, and a record that is never

@@ -1,6 +1,6 @@
 # A failed run's report lost its error, and could not be interrupted
 
-A second reader found these by reading, and then showed them with tests.
+A review found these by reading, and then showed them with tests.
 
 - Postgres logs a statement after its error. The report kept the last 30 lines, so a failed migration showed only the end of
   its SQL. One of over 256 KiB pushed the error out of the log itself. Larger bounds would only move the fault, so each message

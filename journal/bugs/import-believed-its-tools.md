@@ -1,6 +1,6 @@
 # An import still believed parts of its source
 
-**Seen.** A second reader attacked [the last fix](import-left-ways-to-a-superuser.md). `app` became a superuser through a default
+**Seen.** A review attacked [the last fix](import-left-ways-to-a-superuser.md). `app` became a superuser through a default
 operator class for `xid`, which `ANALYZE pg_class` runs; through a temporary view that had outlived its session; and through
 `pg_database_owner` marked as a superuser. It read files once `internal` had the validator of `sql`, and kept
 `allow-system-table-mods`, spelled with dashes. With a PL/pgSQL handler that does nothing, every check passed unseen.
