@@ -19,6 +19,27 @@ The first and the last need the 14 machines and 56 cores on which `76ae5b6` was 
   Round trips had a p99 of 21 ms, and large replies are slow in a tunnel, but the page server's share was not measured. At 2 ms, 103 misses would take 200 ms and not 600. It was [traced later](prefetching-joins.md).
 - Forks at an LSN have become [cheaper](from-fork-to-first-answer.md) since, which is not timed.
 
+## Release 0.2
+
+One turn of `e84e156`, on other machines again, had an excess of **123 / 1,277 ms**, which is worse than the 75 / 819 before. No run failed, and the primary kept its rate.
+
+- The largest tenant's dependent reads fell from 103 / 166 to 70 / 126, and its excess went from 404 / 1,285 to 483 / 845.
+- Tenants of up to 20 MB, which miss about five pages a run, went from 20 / 230 to 70 / 1,165. Of the 25 slow runs that were printed, 22 were on one host.
+  That suggests its machine, but its stolen time was not read. The round trip was 2.0 / 9.9 ms.
+- A large tenant's second run began while its shard was apparently still being downloaded, and took 8.6 s, with 21 reads of S3.
+
+On one machine with `far.sh`, three commits then took turns: 100 tenants of up to 750 MB, a cache of 75 MB and 100 runs, so each p99 is the worst run.
+The earlier two ran with `--ordinary-branches`, and the primary of `76ae5b6` reached half its rate. No run failed.
+
+| Seed | `76ae5b6` | `83129c8` | `e84e156` |
+|---|---|---|---|
+| 145809788 | 2,169 / 6,311 | 1,085 / 8,341 | 240 / 1,156 |
+| 873796693 | 1,704 / 7,344 | 795 / 6,931 | 124 / 677 |
+| 401342212 | 1,992 / 5,084 | 995 / 6,572 | 196 / 2,608 |
+
+`3d044f4` had 116 to 145 / 620 to 833, with another seed and 150 runs. **So both measurements are worse than before, and a regression is not ruled out.**
+Neither pair was timed alternately. The suspects are the prefetching of joins, the allocator's flag and the tasks that send bulk WAL: time each against `c98fc3f`.
+
 ## A stand-in without the shard
 
 The two slowest runs of the first turn were forks of a busy tenant of over 1 GB, a quarter of a minute after a shard had moved. They waited for S3 152 and 132 times,
