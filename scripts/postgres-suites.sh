@@ -74,9 +74,8 @@ flock 9
 if [ ! -d "$suites" ]; then
     work=$(mktemp -d "$cache/work.XXXXXX")
     trap 'rm -rf "$work"' EXIT
-    cd "$work"
-    { download; build; collect; } >&2
-    mv suites "$suites"
+    (cd "$work"; download; build; collect) >&2
+    mv "$work/suites" "$suites"
 fi
 exec 9>&-
 if [ $# = 0 ]; then
