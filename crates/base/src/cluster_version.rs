@@ -22,8 +22,11 @@ impl ClusterVersion {
     /// Nodes drain before they restart, cleanups and imports resume, and roles and tokens have narrower rights.
     pub const DRAINING: Self = Self(3);
 
+    /// What a restore from a backup has undone, or has brought back, is not trusted without proof.
+    pub const SAFE_RESTORES: Self = Self(4);
+
     /// The versions at which this program can be a node.
-    pub const SUPPORTED: RangeInclusive<Self> = Self::DRAINING..=Self::DRAINING;
+    pub const SUPPORTED: RangeInclusive<Self> = Self::DRAINING..=Self::SAFE_RESTORES;
 
     /// Fails with `Conflict` unless a program that supports `range` can join a cluster at `self`.
     pub fn check_within(self, range: &RangeInclusive<Self>) -> Result<()> {
