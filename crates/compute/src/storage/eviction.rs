@@ -4,7 +4,7 @@
 //!
 //! 1. the floor is raised past the page's LSN, and past all WAL that was flushed before its write;
 //! 2. the page is compared with storage's at the floor, which a digest mostly spares reading;
-//! 3. what differs, hints apart, becomes a patch that the library keeps.
+//! 3. what differs becomes a patch that the library keeps.
 //!
 //! Storage's page then stays the same until Postgres reads the page and changes it again.
 
@@ -19,7 +19,8 @@ use silt_base::{Error, Key, Lsn, Result, checksum, planted};
 use silt_postgres::page::{PAGE_BYTES, Page, header};
 use silt_postgres::patch::{self, Finished};
 use silt_preload_protocol::{
-    CANDIDATES_MAX, Candidate, MESSAGE_BYTES_MAX, Outcome, Patch, Verdict, decode, encode,
+    CANDIDATES_MAX, Candidate, LEFTOVERS_MAX, MESSAGE_BYTES_MAX, Outcome, Patch, Verdict, decode,
+    encode,
 };
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -33,7 +34,10 @@ const LISTS_AT_ONCE: usize = 8;
 const PAGE_SERVER_PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-const _: () = assert!(CANDIDATES_MAX * (patch::PATCH_BYTES_MAX + 32) < MESSAGE_BYTES_MAX);
+/// A patch in a list, with its file's path and a few numbers.
+const LISTED_PATCH_BYTES_MAX: usize = patch::PATCH_BYTES_MAX + 96;
+const _: () = assert!(CANDIDATES_MAX * LISTED_PATCH_BYTES_MAX < MESSAGE_BYTES_MAX);
+const _: () = assert!(LEFTOVERS_MAX * LISTED_PATCH_BYTES_MAX < MESSAGE_BYTES_MAX);
 
 /// A candidate that storage may have.
 struct Written {

@@ -97,7 +97,7 @@ impl<T: Scalar> Field<T> {
         self.offset
     }
 
-    pub(super) fn range(self) -> Range<usize> {
+    pub(crate) fn range(self) -> Range<usize> {
         usize::from(self.offset)..usize::from(self.offset) + T::BYTES
     }
 

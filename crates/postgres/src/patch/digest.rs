@@ -4,7 +4,7 @@
 
 use crc_fast::CrcAlgorithm::Crc64Nvme;
 
-use super::hints;
+use super::tuples;
 use crate::page::{HEADER_BYTES, Page};
 
 /// A stored page's header, and a 64-bit checksum of the rest.
@@ -20,6 +20,6 @@ pub fn guess_stored(written: &Page, stored_digest: &[u8]) -> Option<Page> {
     if digest(guess.bytes()) == stored_digest {
         return Some(guess);
     }
-    hints::clear_unlogged(&mut guess);
+    tuples::clear_unlogged(&mut guess);
     (digest(guess.bytes()) == stored_digest).then_some(guess)
 }

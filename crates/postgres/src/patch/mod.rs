@@ -6,13 +6,15 @@
 //! between what Postgres wrote and what replay gives.
 //!
 //! Nothing here needs to know what the WAL lacks, since every difference goes into the patch.
-//! [`hints`] only makes patches shorter, by leaving out differences that no query can see.
+//! [`omissions`] has the few exceptions.
 
 mod digest;
 mod encoding;
-mod hints;
+mod omissions;
+mod series;
 #[cfg(test)]
 mod tests;
+mod tuples;
 
 use std::collections::HashMap;
 
@@ -20,13 +22,13 @@ use bytes::Bytes;
 use silt_base::{Key, Lsn, Result, checksum, planted};
 
 pub use self::digest::{digest, guess_stored};
-use self::encoding::Encoder;
 pub use self::encoding::apply;
 use crate::page::{HEADER_BYTES, Page, header};
 use crate::{Fork, Store, slru};
 
-/// A page whose patch would be longer is not worth evicting.
-pub const PATCH_BYTES_MAX: usize = 1000;
+/// A page whose patch would be longer is not worth evicting. Any hints and command ids of the 291
+/// tuples that a page can hold fit.
+pub const PATCH_BYTES_MAX: usize = 1430;
 
 /// The planted bug that takes replay's page for Postgres's own, whatever their difference.
 pub const PATCHES_ARE_EMPTY: &str = "patches-are-empty";
@@ -40,7 +42,7 @@ pub fn diff(key: Key, written: &Page, replayed: &Page, finished: &Finished) -> O
         return None;
     }
     // Ingest fills in a copied BRIN range map while it reads the records of later pages.
-    if hints::is_brin_range_map(written) && written != replayed {
+    if omissions::is_brin_range_map(written) && written != replayed {
         return None;
     }
     // Clearing a bit of the visibility map leaves that page's LSN alone, so Postgres can write the
@@ -52,15 +54,11 @@ pub fn diff(key: Key, written: &Page, replayed: &Page, finished: &Finished) -> O
     if planted::is_on(PATCHES_ARE_EMPTY) {
         return Some(Vec::new());
     }
-    let (mut wanted, mut encoder) = (written.clone(), Encoder::default());
-    let command_ids = match key.part == Fork::Main as u8 {
-        true => hints::forget(&mut wanted, replayed, key.block, finished),
-        false => Vec::new(),
-    };
-    // In this order, since a stretch of bytes may cover a command id.
-    encoder.bytes(&wanted, replayed);
-    encoder.command_ids(&command_ids);
-    Some(encoder.finish()).filter(|patch| patch.len() <= PATCH_BYTES_MAX)
+    let mut wanted = written.clone();
+    if key.part == Fork::Main as u8 && written != replayed {
+        omissions::omit(&mut wanted, replayed, finished);
+    }
+    encoding::encode(&wanted, replayed)
 }
 
 /// Identifies the page that a patch applies to. It leaves out the header, whose LSN and hints
@@ -69,7 +67,7 @@ pub fn fingerprint(replayed: &Page) -> u32 {
     checksum(&replayed.bytes()[HEADER_BYTES..])
 }
 
-/// Which transactions had committed or aborted at one LSN. Their command ids no longer matter.
+/// Which transactions had committed or aborted at one LSN.
 #[derive(Default)]
 pub struct Finished {
     /// Pages of `pg_xact`. A transaction on any other page counts as running.
@@ -85,7 +83,7 @@ impl Finished {
     ) -> Result<Self> {
         const PAGES_MAX: usize = 16;
         let mut keys = Vec::new();
-        for xid in written.into_iter().flat_map(hints::undecided_xids) {
+        for xid in written.into_iter().flat_map(tuples::undecided_xids) {
             let key = slru::outcome_key(xid);
             if !keys.contains(&key) && keys.len() < PAGES_MAX {
                 keys.push(key);

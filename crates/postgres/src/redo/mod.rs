@@ -13,7 +13,7 @@ mod btree;
 mod delta;
 mod edit;
 mod generic;
-mod gin;
+pub(crate) mod gin;
 pub(crate) mod gist;
 mod hash;
 pub(crate) mod heap;

@@ -9,8 +9,8 @@ pub type Address = u32;
 
 const UNIT_WORDS: usize = 2;
 const UNITS: usize = 1 << 30;
-/// Cells are 16 bytes to 1 KiB, in powers of two.
-const SIZE_CLASSES: usize = 7;
+/// Cells are 16 bytes to 2 KiB, in powers of two.
+const SIZE_CLASSES: usize = 8;
 const LENGTH_BYTES: usize = 2;
 /// The longest string that a cell holds.
 pub const STRING_BYTES_MAX: usize = ((UNIT_WORDS * 8) << (SIZE_CLASSES - 1)) - LENGTH_BYTES;

@@ -26,7 +26,7 @@ pub const COMPRESSED: u16 = 1 << 7;
 pub const CONTENTS_AT: usize = HEADER_BYTES + 8;
 pub const CONTENTS_BYTES_MAX: usize = SPECIAL - CONTENTS_AT;
 
-pub fn initialize(delta: &mut Delta, flags: u16) -> Result<()> {
+pub(super) fn initialize(delta: &mut Delta, flags: u16) -> Result<()> {
     delta.push(Edit::Initialize { special_bytes: SPECIAL_BYTES })?;
     delta.set(RIGHT, NO_BLOCK)?;
     delta.set(FLAGS, flags)

@@ -2,7 +2,7 @@
 //! of entries that have not been sorted in yet.
 
 mod edit;
-mod layout;
+pub(crate) mod layout;
 mod pending;
 mod segment;
 mod tree;

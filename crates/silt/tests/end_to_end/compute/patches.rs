@@ -173,3 +173,63 @@ async fn a_sequence_skips_nothing() {
     };
     needs_its_patch(scene, "found 34").await;
 }
+
+#[tokio::test]
+async fn cluster_keeps_a_transactions_rows_whose_update_was_rolled_back() {
+    let cluster = start("").await;
+    let stage = Stage::new(&cluster, "shop").await;
+    let load = "begin; create table rows (id int primary key, n int);
+        insert into rows select generate_series(1, 2000), 0;
+        savepoint before; update rows set n = 1; rollback to before;
+        select count(*) from rows; analyze rows";
+    stage.actor.execute(load).await;
+    stage.push_pages_out().await;
+    stage.actor.execute("cluster rows using rows_pkey; commit").await;
+    stage.expect("select count(*) from rows", "2000").await.unwrap();
+}
+
+/// Storage has the pages of the last stop. The hash index then takes its sixteenth overflow page,
+/// whose bit in the bitmap lies where a line pointer has its dead mark.
+#[tokio::test]
+async fn unlogged_indexes_of_every_kind_keep_their_rows() {
+    let cluster = start("").await;
+    let Stage { director, url, .. } = Stage::new(&cluster, "shop").await;
+    let insert = |queue, rows| {
+        format!("insert into jobs select {queue}, point(g, 0) from generate_series(1, {rows}) g")
+    };
+    for step in [
+        "create extension bloom; create extension btree_gin; create extension pageinspect",
+        "create unlogged table jobs (queue int, place point) with (autovacuum_enabled = off)",
+        &insert("null", 20_000),
+        "create index by_hash on jobs using hash (queue);
+        create index by_btree on jobs (queue) where queue > 0;
+        create index by_gin on jobs using gin (queue) with (fastupdate = off) where queue > 0;
+        create index by_bloom on jobs using bloom (queue) where queue > 1;
+        create index by_brin on jobs using brin (queue);
+        create index by_gist on jobs using gist (place) where queue > 1;
+        create index by_spgist on jobs using spgist (place) where queue > 1",
+        &insert("1", 6400),
+        &insert("2", 500),
+        "delete from jobs where queue = 2",
+        "vacuum (index_cleanup on) jobs",
+    ] {
+        director.execute(step).await;
+    }
+    cluster.silt("compute stop shop/main").await;
+
+    let (director, actor) = tokio::join!(Session::connect(&url), Session::connect(&url));
+    let stage = Stage { director, actor, url };
+    for queue in ["3", "4"] {
+        stage.actor.execute(&insert(queue, 500)).await;
+        stage.push_pages_out().await;
+    }
+    for kind in ["hash", "btree", "gin", "bloom", "brin", "gist", "spgist"] {
+        let by_one_index = format!(
+            "begin; set local enable_seqscan = off;
+            update pg_index set indisvalid = indexrelid = 'by_{kind}'::regclass
+                where indrelid = 'jobs'::regclass;
+            select count(*) from jobs where queue = 3 and place <@ box '(0,-1),(999,1)'; rollback"
+        );
+        assert_eq!(stage.expect(&by_one_index, "500").await, Ok(()), "{kind}");
+    }
+}

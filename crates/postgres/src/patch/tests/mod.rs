@@ -1,3 +1,5 @@
+mod losses;
+
 use proptest::prelude::*;
 
 use super::*;
@@ -13,9 +15,16 @@ const XMAX_INVALID: u16 = 0x0800;
 const RUNNING: u32 = 700;
 const COMMITTED: u32 = 701;
 
+/// A page that a record has stamped.
+fn logged(special_bytes: u8) -> Page {
+    let mut page = Page::empty(special_bytes);
+    page.set(header::LSN, Lsn(0x100_0000));
+    page
+}
+
 /// A heap page with one tuple for each `(xmin, cid, infomask)`.
 fn heap(tuples: impl IntoIterator<Item = (u32, u32, u16)>) -> Page {
-    let mut page = Page::empty(0);
+    let mut page = logged(0);
     for (xmin, cid, infomask) in tuples {
         let mut tuple = [7; 29];
         XMIN.write(&mut tuple, xmin).unwrap();
@@ -79,9 +88,7 @@ fn a_full_page_has_a_patch_whatever_its_command_ids() {
     }
 }
 
-/// See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "it stays in the scratch")]
 fn a_page_of_rows_that_hold_only_nulls_has_a_patch() {
     let page = |stride: u32| {
         let mut page = Page::empty(0);
@@ -108,15 +115,17 @@ fn a_frozen_row_is_no_hint() {
 }
 
 #[test]
-fn an_index_page_loses_its_dead_marks_and_keeps_its_vacuum_cycle() {
-    let mut replayed = Page::empty(16);
-    replayed.append_item(&[3; 16]).unwrap();
-    let mut expected = replayed.clone();
-    expected.set(Field::<u16>::at(PAGE_BYTES - 2), 41);
-    let mut written = expected.clone();
-    let line = written.line_pointer(1).unwrap();
-    written.set_line_pointer(1, LinePointer { state: LineState::Dead, ..line }).unwrap();
-    assert!(round_trip(&written, &replayed).1 == expected);
+fn an_index_page_keeps_its_dead_marks_and_its_vacuum_cycle() {
+    let mut replayed = logged(16);
+    (0..407).for_each(|_| drop(replayed.append_item(&[3; 16])));
+    let mut written = replayed.clone();
+    written.set(Field::<u16>::at(PAGE_BYTES - 2), 41);
+    for slot in (1..=407).filter(|slot| slot % 3 != 0) {
+        let line = written.line_pointer(slot).unwrap();
+        written.set_line_pointer(slot, LinePointer { state: LineState::Dead, ..line }).unwrap();
+    }
+    let (bytes, patched) = round_trip(&written, &replayed);
+    assert!(bytes <= 126 && patched == written, "{bytes} bytes");
 }
 
 #[test]
@@ -184,7 +193,7 @@ fn a_digest_gives_the_stored_page_or_none() {
     const XMAX: Field<u32> = Field::at(4);
     let heap = |tuples| {
         let mut page = heap(tuples);
-        for range in Vec::from_iter(hints::heap_tuples(&page)) {
+        for range in Vec::from_iter(tuples::heap_tuples(&page)) {
             XMAX.write(&mut page.bytes_mut()[range], 0).unwrap();
         }
         page
