@@ -24,6 +24,7 @@ use silt_base::{FairShare, Result};
 use silt_wire::security::{HandshakeQueue, PublicTls, PublicTlsOptions};
 use silt_wire::transport::lanes::{LaneOptions, Lanes};
 use silt_wire::{Node, accept_patiently};
+use tokio_util::task::TaskTracker;
 
 use cancel::CancelKeys;
 use drain::Runs;
@@ -60,6 +61,8 @@ struct Gateway {
     sessions: FairShare<String>,
     operator_sessions: FairShare<String>,
     lanes: Lanes,
+    /// The sessions whose bytes pass through this gateway.
+    relays: TaskTracker,
     runs: Runs,
 }
 
@@ -100,6 +103,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         sessions: FairShare::new(options.sessions_max),
         operator_sessions: FairShare::new(options.sessions_max),
         lanes: Lanes::separate(options.lanes),
+        relays: TaskTracker::new(),
         runs: Runs::default(),
         node: node.clone(),
     });
@@ -127,8 +131,11 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         node.stopping().cancel();
     };
     // Other nodes ask nothing of a gateway.
-    tokio::select! {
+    let stopped = tokio::select! {
         stopped = node.serve(|_| async {}) => stopped,
         () = serve_and_drain => Ok(()),
-    }
+    };
+    gateway.relays.close();
+    tokio::time::timeout(2 * session::LAST_REPLIES_PATIENCE, gateway.relays.wait()).await.ok();
+    stopped
 }

@@ -14,6 +14,7 @@ use silt_wire::protocol::control::{Login, Placement};
 use silt_wire::transport::handover::{Courier, Ticket};
 use silt_wire::transport::{lanes, read_message};
 use tokio::io::AsyncReadExt;
+use tokio_util::sync::CancellationToken;
 
 use crate::backend::{self, Greeting};
 use crate::client::Authenticated;
@@ -28,6 +29,9 @@ const HOST_SILENCE_MAX: Duration = Duration::from_secs(4);
 const HOST_SILENCE_WITH_ANOTHER: Duration = Duration::from_millis(2500);
 /// A disposable fork's client has nowhere else to go, so a host that may only be starved gets longer.
 const HOST_SILENCE_IN_A_RUN: Duration = Duration::from_secs(5);
+/// How long a stopping gateway still relays replies. The sessions that end first free their locks,
+/// and the statements that waited for those then commit.
+pub const LAST_REPLIES_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A session whose backend has been found. Nothing can be refused any more.
 pub struct Attached<'a> {
@@ -100,6 +104,8 @@ impl<'a> Attached<'a> {
             }
         };
         let host_hangs = until_host_is_lost(gateway.node.health(), placement);
+        let stopping = gateway.node.stopping().child_token();
+        let _relay = (!matches!(path, Path::Direct(_))).then(|| gateway.relays.token());
         count_session(gateway, 1);
         match path {
             Path::Direct(courier) => match hand_over(courier, client, placement) {
@@ -111,7 +117,7 @@ impl<'a> Attached<'a> {
                 Err(error) => tracing::debug!(%error, "cannot hand a client over"),
             },
             Path::Relayed(backend) => tokio::select! {
-                _ = gateway.lanes.run(relay_to_backend(client, backend)) => {}
+                _ = gateway.lanes.run(relay_to_backend(client, backend, stopping)) => {}
                 () = host_hangs => {}
                 // Once the host has ended the session, the backend's last words are still relayed.
                 never = async { hold_key(host).await; std::future::pending().await } => never,
@@ -121,7 +127,7 @@ impl<'a> Attached<'a> {
                 let key = cancel_key.map(register);
                 if !matches!(key, Some(None)) {
                     tokio::select! {
-                        _ = gateway.lanes.run(relay_to_host(client, host, bytes)) => {}
+                        _ = gateway.lanes.run(relay_to_host(client, host, bytes, stopping)) => {}
                         () = host_hangs => {}
                     }
                 }
@@ -193,19 +199,36 @@ fn take_place(gateway: &Gateway, login: &Login) -> Result<Place<String>> {
     })
 }
 
-async fn relay_to_backend(mut client: Client, backend: UnixStream) -> Result<()> {
+async fn relay_to_backend(
+    mut client: Client,
+    backend: UnixStream,
+    stopping: CancellationToken,
+) -> Result<()> {
     lanes::adopt_socket(client.socket())?;
     let socket = backend.try_clone()?.into();
-    Ok(lanes::relay(client.stream, tokio::net::UnixStream::from_std(backend)?, socket).await?)
+    let backend = tokio::net::UnixStream::from_std(backend)?;
+    Ok(lanes::relay(client.stream, backend, socket, stopping.cancelled()).await?)
 }
 
-async fn relay_to_host(mut client: Client, mut host: Stream, greeting: Vec<u8>) -> Result<()> {
+async fn relay_to_host(
+    mut client: Client,
+    mut host: Stream,
+    greeting: Vec<u8>,
+    stopping: CancellationToken,
+) -> Result<()> {
     lanes::adopt_socket(client.socket())?;
     lanes::adopt(&mut host)?;
     let socket = lanes::socket_of(&host).as_fd().try_clone_to_owned()?;
-    let (replies, requests) = tokio::io::split(host);
-    let host = tokio::io::join(greeting.as_slice().chain(replies), requests);
-    Ok(lanes::relay(client.stream, host, socket).await?)
+    let (replies, requests) = tokio::io::split(&mut host);
+    let server = tokio::io::join(greeting.as_slice().chain(replies), requests);
+    let is_overdue = async {
+        stopping.cancelled().await;
+        tokio::time::sleep(LAST_REPLIES_PATIENCE).await;
+    };
+    tokio::select! {
+        relayed = lanes::relay(client.stream, server, socket, stopping.cancelled()) => Ok(relayed?),
+        () = is_overdue => Ok(lanes::reset(host)?),
+    }
 }
 
 fn count_session(gateway: &Gateway, change: i64) {

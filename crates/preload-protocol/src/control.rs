@@ -4,16 +4,15 @@ use std::io;
 use std::ops::Deref;
 use std::os::fd::{AsFd, OwnedFd};
 use std::ptr::{NonNull, null_mut};
-use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
-use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::TermTickets;
 use crate::mailbox::Mailboxes;
 use crate::wal::{SavedWrites, SentWrites};
+use crate::{SessionSlot, TermTickets};
 
 /// The most sessions that one compute has at once.
 pub const SESSIONS_MAX: usize = 4096;
@@ -78,49 +77,6 @@ pub struct Fields {
 /// Alone in its cache line, so that writing it slows no reader of its neighbours.
 #[repr(C, align(64))]
 pub struct Padded<T>(T);
-
-/// Lets the host have the last word to a client whose socket Postgres writes to directly.
-#[repr(C)]
-pub struct SessionSlot {
-    state: AtomicU32,
-    /// From the library: when the backend last sent something, or zero if it has received
-    /// something since.
-    pub answered_at: AtomicU64,
-    /// The `silt_tls_records::Position` of the next record to the client. The host sets the first.
-    /// The library changes it only between [`Self::begin_sending`] and [`Self::end_message`].
-    pub tls_position: AtomicU64,
-    /// From the library: the TLS alert that is to end the session. Zero is `close_notify`.
-    pub tls_alert: AtomicU8,
-}
-
-const BETWEEN_MESSAGES: u32 = 0;
-const WITHIN_MESSAGE: u32 = 1;
-const CUT_OFF: u32 = 2;
-
-impl SessionSlot {
-    /// For the host, before it gives the slot to a new session.
-    pub fn reset(&self) {
-        self.state.store(BETWEEN_MESSAGES, Release);
-        self.answered_at.store(0, Release);
-        self.tls_alert.store(0, Release);
-    }
-
-    /// For the backend, before it sends. If this returns false it must send nothing.
-    pub fn begin_sending(&self) -> bool {
-        self.state.fetch_max(WITHIN_MESSAGE, AcqRel) != CUT_OFF
-    }
-
-    /// For the backend, once all that it has sent is whole messages.
-    pub fn end_message(&self) {
-        let _ = self.state.compare_exchange(WITHIN_MESSAGE, BETWEEN_MESSAGES, AcqRel, Acquire);
-    }
-
-    /// For the host: stops the backend from sending. Returns whether the client has only whole
-    /// messages, so that one more can follow.
-    pub fn cut_off(&self) -> bool {
-        self.state.swap(CUT_OFF, AcqRel) == BETWEEN_MESSAGES
-    }
-}
 
 #[allow(unsafe_code)]
 impl ControlBlock {

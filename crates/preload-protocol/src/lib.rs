@@ -8,11 +8,13 @@ mod control;
 pub mod descriptors;
 pub mod mailbox;
 mod messages;
+mod session_slot;
 mod term;
 pub mod wal;
 
-pub use control::{ControlBlock, SESSIONS_MAX, SessionSlot, monotonic_nanos};
+pub use control::{ControlBlock, SESSIONS_MAX, monotonic_nanos};
 pub use messages::*;
+pub use session_slot::{Cut, SessionSlot};
 pub use term::{TermTickets, Ticket};
 
 /// Postgres's `BLCKSZ`.

@@ -1,5 +1,6 @@
 //! A gateway's connection to one backend. `silt_wire::protocol::compute::SESSION` describes it.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use silt_wire::{Stream, channel};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::roster::Entry;
 use crate::compute::Compute;
@@ -29,7 +31,7 @@ pub async fn attach(
     entry: &Entry,
     request: SessionRequest,
     mut gateway: Stream,
-    lanes: &Lanes,
+    lanes: &Arc<Lanes>,
 ) -> Result<()> {
     let admitted = admit(entry, &request).await;
     let inbox = request.wants_ticket.then(Inbox::open).and_then(Result::ok);
@@ -38,9 +40,19 @@ pub async fn attach(
     let session = admitted?;
 
     let Some(inbox) = inbox else {
-        let mut backend = session.connect(request.is_tenants, request.client)?;
+        let abandoned = CancellationToken::new();
+        let abandon = abandoned.clone().drop_guard();
+        let mut backend =
+            session.connect(request.is_tenants, request.client, abandoned.cancelled_owned())?;
         backend.write_all(&request.packet).await?;
-        return lanes.run(relay(gateway, backend.into_std()?)).await;
+        let (lanes, relay) = (lanes.clone(), relay(gateway, backend.into_std()?));
+        tokio::spawn(async move {
+            if let Err(error) = lanes.run(relay).await {
+                tracing::debug!(%error, "a relayed session broke");
+            }
+            drop(abandon);
+        });
+        return Ok(());
     };
     let (keys, mut silence) = channel::<CancelKey, ()>(gateway);
     let (socket, state) = tokio::select! {
@@ -142,8 +154,11 @@ async fn relay(mut gateway: Stream, backend: std::os::unix::net::UnixStream) -> 
     lanes::adopt(&mut gateway)?;
     let socket = backend.try_clone()?.into();
     let vanished = until_peer_vanishes(&gateway)?;
+    let reset = lanes::until_reset(&gateway)?;
+    let backend = UnixStream::from_std(backend)?;
     let relayed = tokio::select! {
-        relayed = lanes::relay(&mut gateway, UnixStream::from_std(backend)?, socket) => relayed,
+        () = reset => return Err(Error::unavailable("its gateway has ended it")),
+        relayed = lanes::relay(&mut gateway, backend, socket, std::future::pending()) => relayed,
         () = vanished => return Err(Error::unavailable("its gateway's machine is silent")),
     };
     lanes::part_from(gateway).await?;

@@ -47,7 +47,7 @@ struct Host {
     services: HostServices,
     roster: Mutex<Roster>,
     admission: Admission,
-    lanes: Lanes,
+    lanes: Arc<Lanes>,
     server_logs: Arc<ServerLogs>,
     /// Signalled when the controller should hear from this host soon.
     has_news: Notify,
@@ -76,7 +76,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let host = Arc::new(Host {
         node: node.clone(),
         admission: Admission::new(options.computes_max),
-        lanes: Lanes::separate(options.lanes),
+        lanes: Arc::new(Lanes::separate(options.lanes)),
         services: HostServices {
             identity,
             page_caches: PageCaches::open(node.dir().join(CACHE_DIRECTORY), options.page_cache)?,

@@ -6,20 +6,43 @@ use silt_base::{Error, ErrorKind};
 use silt_preload_protocol::SessionSlot;
 use silt_tls_records::{Keys, PLAINTEXT_BYTES_MAX, Position, Writer};
 
-/// Postgres's codes for `admin_shutdown`, `crash_shutdown` and `disk_full`.
+/// Postgres's codes for `admin_shutdown`, `crash_shutdown`, `disk_full` and
+/// `transaction_resolution_unknown`. The last is in the class of broken connections.
 const STOPPED: &str = "57P01";
 const CRASHED: &str = "57P02";
 const DISK_FULL: &str = "53100";
-const HINT: &str = "Connect again. A commit that was under way may or may not be saved.";
+const OUTCOME_UNKNOWN: &str = "08007";
 
-pub fn for_stop(why: &Error) -> Vec<u8> {
-    fatal_error(STOPPED, &format!("the compute is stopping: {why}"))
+pub struct Farewell {
+    code: &'static str,
+    message: String,
 }
 
-pub fn for_failure(why: Error) -> Vec<u8> {
-    match why.kind() {
-        ErrorKind::Busy => fatal_error(DISK_FULL, &format!("cannot save writes: {why}")),
-        _ => fatal_error(CRASHED, &format!("the compute failed: {why}")),
+impl Farewell {
+    pub fn for_stop(why: &Error) -> Self {
+        Self { code: STOPPED, message: format!("the compute is stopping: {why}") }
+    }
+
+    pub fn for_failure(why: Error) -> Self {
+        match why.kind() {
+            ErrorKind::Busy => {
+                Self { code: DISK_FULL, message: format!("cannot save writes: {why}") }
+            }
+            _ => Self { code: CRASHED, message: format!("the compute failed: {why}") },
+        }
+    }
+
+    /// A client that is owed a commit's outcome must not take this for that commit's failure.
+    pub fn encode(self, owes_outcome: bool) -> Vec<u8> {
+        if owes_outcome {
+            let message = format!("a commit may or may not be saved: {}", self.message);
+            return fatal_error(
+                OUTCOME_UNKNOWN,
+                &message,
+                "Connect again, and look before you repeat it.",
+            );
+        }
+        fatal_error(self.code, &self.message, "Connect again.")
     }
 }
 
@@ -40,9 +63,9 @@ pub fn last_bytes(
     Some(records)
 }
 
-fn fatal_error(code: &str, message: &str) -> Vec<u8> {
+fn fatal_error(code: &str, message: &str, hint: &str) -> Vec<u8> {
     let mut body = Vec::new();
-    for (field, text) in [('S', "FATAL"), ('V', "FATAL"), ('C', code), ('M', message), ('H', HINT)]
+    for (field, text) in [('S', "FATAL"), ('V', "FATAL"), ('C', code), ('M', message), ('H', hint)]
     {
         body.extend(format!("{field}{}\0", text.replace('\0', "")).bytes());
     }

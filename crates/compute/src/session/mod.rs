@@ -18,13 +18,17 @@ use silt_wire::protocol::compute::ClientInfo;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
+use self::farewell::Farewell;
 use crate::postmaster::{AdminSession, Backend, Postmaster};
 use crate::requests::{self, Requests};
 use crate::termination::Termination;
 
 const THINKING_TIME: Duration = Duration::from_millis(250);
+/// How long a session that is closed amid a commit has to send the outcome.
+const OUTCOME_PATIENCE: Duration = Duration::from_millis(500);
+const OUTCOME_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The sessions of one compute.
 pub struct Sessions {
@@ -109,7 +113,7 @@ impl Sessions {
     /// A new backend, for the host's own questions.
     pub fn connect_host(self: &Arc<Self>) -> Result<Backend> {
         Ok(Backend {
-            socket: self.admit(Owner::Host)?.connect(false, None)?,
+            socket: self.admit(Owner::Host)?.connect(false, None, std::future::pending())?,
             version: self.postmaster.version,
         })
     }
@@ -137,11 +141,16 @@ impl Sessions {
 
 impl Session {
     /// Starts a backend on one end of a new pair of sockets, and returns the other.
-    pub fn connect(self, is_tenants: bool, info: Option<ClientInfo>) -> Result<UnixStream> {
+    pub fn connect(
+        self,
+        is_tenants: bool,
+        info: Option<ClientInfo>,
+        abandoned: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<UnixStream> {
         let (ours, theirs) = requests::channel()?;
         let client =
             Client { socket: theirs, tls: None, startup_packet: Vec::new(), is_tenants, info };
-        self.start(client, drop, std::future::pending());
+        self.start(client, drop, abandoned);
         Ok(ours)
     }
 
@@ -191,17 +200,30 @@ impl Session {
         };
         // A backend may hold locks that others need, so its channel is served until it has gone.
         let mut serve = std::pin::pin!(postmaster.termination.guard(serve));
-        let (farewell, has_gone) = tokio::select! {
+        let (farewell, mut has_gone) = tokio::select! {
             // A compute that has failed is closing too, and its failure is the better reason.
             biased;
-            served = &mut serve => (served.flatten().err().map(farewell::for_failure), true),
+            served = &mut serve => (served.flatten().err().map(Farewell::for_failure), true),
             reason = closing.ended(), if self.owner == Owner::Client => {
-                (Some(farewell::for_stop(&reason)), false)
+                (Some(Farewell::for_stop(&reason)), false)
             }
             () = abandoned => (None, false),
         };
+        if !has_gone && slot.close() {
+            let is_told = async {
+                while slot.close() {
+                    sleep(OUTCOME_CHECK_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                _ = &mut serve => has_gone = true,
+                _ = timeout(OUTCOME_PATIENCE, is_told) => {}
+            }
+        }
+        let cut = slot.cut_off();
+        let farewell = farewell.map(|it| it.encode(cut.owes_outcome));
         // Postgres shares the socket's flags and options, so nothing here may rely on them.
-        if slot.cut_off()
+        if cut.is_between_messages
             && let Some(last) = farewell::last_bytes(farewell, tls.as_ref(), slot)
         {
             let _ = rustix::net::send(&socket, &last, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);

@@ -17,6 +17,8 @@ use rustix::io::{Errno, Result};
 
 use crate::extensions::{TRUSTING_LINE, is_trusted};
 use crate::postgres::extensions::{self, CALL_STARTS, Callee, Hooks};
+use crate::postgres::statements;
+use crate::session::Commit;
 
 static NEXT_HOOKS: OnceLock<Hooks> = OnceLock::new();
 /// Whether the last utility statement outside a script was `CREATE EXTENSION`.
@@ -66,7 +68,11 @@ unsafe extern "C" fn on_utility(
     if extensions::is_running_script() {
         return run();
     }
-    let is_creating = unsafe { extensions::is_create_extension(statement) };
+    let command = unsafe { statements::command_tag(statement) };
+    if statements::IRREVOCABLE.contains(&command) {
+        unsafe { super::transactions::begin_commit(Commit::Irrevocable) };
+    }
+    let is_creating = command == c"CREATE EXTENSION";
     IS_CREATING.store(is_creating, Relaxed);
     if is_creating { unsafe { extensions::with_hints(run) } } else { run() }
 }

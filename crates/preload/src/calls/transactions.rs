@@ -9,7 +9,7 @@ use super::COMPUTE;
 use crate::compute::Compute;
 use crate::limits::SUBTRANSACTION_BYTES;
 use crate::postgres::{self, ObjectHook};
-use crate::session::Event;
+use crate::session::{Commit, Event};
 
 /// Of `XactEvent` and `SubXactEvent`, in `xact.h`. All up to `PREPARE` end the transaction.
 const COMMIT: c_int = 0;
@@ -41,6 +41,7 @@ unsafe extern "C" fn on_transaction(event: c_int, _: *mut c_void) {
         let has_commit_record = event == COMMIT && postgres::has_transaction_id();
         let end = if has_commit_record { note_commit(compute) } else { Event::TransactionEnd };
         compute.sessions.note(end);
+        compute.sessions.end_transaction(has_commit_record || event == PREPARE);
         compute.limits.end_transaction();
         compute.init_forks.end_transaction();
     } else if event == PRE_COMMIT
@@ -56,6 +57,20 @@ unsafe extern "C" fn on_transaction(event: c_int, _: *mut c_void) {
     {
         let text = c"the state of this transaction, or of all prepared ones, would be too large";
         unsafe { postgres::raise_limit_exceeded(text) };
+    }
+    if matches!(event, PRE_COMMIT | PRE_PREPARE) {
+        let has_written = event == PRE_PREPARE || postgres::has_transaction_id();
+        unsafe { begin_commit(if has_written { Commit::Written } else { Commit::Unwritten }) };
+    }
+}
+
+/// Ends the process instead, if the host has closed its session.
+pub unsafe fn begin_commit(commit: Commit) {
+    // A backend that exits still drops its temporary tables, of which no client is told.
+    if !postgres::statements::is_exiting()
+        && COMPUTE.get().is_some_and(|compute| !compute.sessions.begin_commit(commit))
+    {
+        unsafe { postgres::statements::terminate() };
     }
 }
 

@@ -1,6 +1,6 @@
 //! What Postgres knows of `CREATE EXTENSION`, and of the script that it runs.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{c_char, c_int, c_void};
 
 use super::{function, raise, variable};
 
@@ -49,17 +49,6 @@ pub fn is_running_script() -> bool {
     let address = *ADDRESS.get_or_init(|| variable::<bool>(c"creating_extension") as usize);
     // SAFETY: this is its type in `extension.h`.
     unsafe { (address as *const bool).read() }
-}
-
-/// # Safety
-/// `statement` is the one that Postgres has given the utility hook.
-pub unsafe fn is_create_extension(statement: Pointer) -> bool {
-    // SAFETY: these are their types in `utility.h` and `cmdtag.h`.
-    unsafe {
-        let tag = call!(c"CreateCommandTag"(statement => Pointer) -> c_int);
-        CStr::from_ptr(call!(c"GetCommandTagName"(tag => c_int) -> *const c_char))
-            == c"CREATE EXTENSION"
-    }
 }
 
 /// Fails the statement if an ordinary role's session acts as a superuser, and `id` is a function

@@ -4,7 +4,18 @@
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::sync::OnceLock;
 
-use super::{function, symbol};
+use super::{function, raise, symbol, variable};
+
+/// The commands that take effect, or move files, before their transaction commits.
+pub const IRREVOCABLE: [&CStr; 7] = [
+    c"COMMIT PREPARED",
+    c"ROLLBACK PREPARED",
+    c"CREATE DATABASE",
+    c"ALTER DATABASE",
+    c"DROP DATABASE",
+    c"CREATE TABLESPACE",
+    c"DROP TABLESPACE",
+];
 
 pub type ExecutorHook = unsafe extern "C" fn(*mut c_void, c_int);
 
@@ -27,6 +38,35 @@ pub fn is_in_transaction() -> bool {
     // SAFETY: this is its type in `xact.h`, and it only reads a field.
     let get = GET.get_or_init(|| unsafe { function(c"IsTransactionOrTransactionBlock") });
     get.is_none_or(|get| get())
+}
+
+/// # Safety
+/// `statement` is the one that Postgres has given the utility hook.
+pub unsafe fn command_tag(statement: *mut c_void) -> &'static CStr {
+    // SAFETY: these are their types in `utility.h` and `cmdtag.h`. The name is a constant.
+    unsafe {
+        let tag = call!(c"CreateCommandTag"(statement => *mut c_void) -> c_int);
+        CStr::from_ptr(call!(c"GetCommandTagName"(tag => c_int) -> *const c_char))
+    }
+}
+
+pub fn is_exiting() -> bool {
+    static ADDRESS: OnceLock<usize> = OnceLock::new();
+    let address = *ADDRESS.get_or_init(|| variable::<bool>(c"proc_exit_inprogress") as usize);
+    // SAFETY: this is its type in `ipc.h`.
+    unsafe { (address as *const bool).read() }
+}
+
+/// Aborts the transaction and ends the backend, as `pg_terminate_backend` would.
+///
+/// # Safety
+/// Only where Postgres allows an error, and with none of the library's locks held.
+pub unsafe fn terminate() {
+    const FATAL: c_int = 22;
+    /// SQLSTATE 57P01, at six bits a character.
+    const ADMIN_SHUTDOWN: c_int = 5 | 7 << 6 | ((b'P' - b'0') as c_int) << 12 | 1 << 24;
+    // SAFETY: as for this function.
+    unsafe { raise(FATAL, ADMIN_SHUTDOWN, c"the session was closed before it could commit") };
 }
 
 pub fn is_parallel_worker() -> bool {

@@ -140,7 +140,11 @@ impl Replies {
     pub fn would_end_reply(&self, bytes: &[u8]) -> bool {
         let mut after = self.clone();
         after.follow(bytes);
-        after.is_between_messages() && after.last_kind == READY_FOR_QUERY
+        after.has_ended_reply()
+    }
+
+    pub fn has_ended_reply(&self) -> bool {
+        self.is_between_messages() && self.last_kind == READY_FOR_QUERY
     }
 
     /// Looks at `bytes` before they are sent.

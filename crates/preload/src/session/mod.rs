@@ -3,6 +3,7 @@
 //! The host then sees none of the session's traffic. So the backend itself has the compute's term
 //! confirmed before it answers, and tells the host where its messages end.
 
+mod commits;
 mod messages;
 mod pipeline;
 mod term;
@@ -22,6 +23,8 @@ use silt_preload_protocol::{
     monotonic_nanos,
 };
 
+pub use self::commits::Commit;
+use self::commits::Commits;
 use self::messages::Replies;
 use self::pipeline::Pipeline;
 pub use self::term::Event;
@@ -58,6 +61,7 @@ struct Session {
     replies: Replies,
     term: TermGuard,
     pipeline: Pipeline,
+    commits: Commits,
     /// The compute's count as of the last read from the client, or write to it.
     worker_wakes: u32,
 }
@@ -69,10 +73,11 @@ impl Session {
         }
     }
 
-    fn end_sending(&self) {
+    fn end_sending(&mut self) {
         if self.replies.is_between_messages() {
             self.slot.end_message();
         }
+        self.commits.note_sent(self.slot);
         self.slot.answered_at.store(monotonic_nanos(), Relaxed);
     }
 }
@@ -119,6 +124,7 @@ impl Sessions {
             replies: Replies::default(),
             term: TermGuard::new(self.control.round_nanos_max.load(Relaxed)),
             pipeline: Pipeline::default(),
+            commits: Commits::default(),
             worker_wakes: 0,
         });
         self.client.store(client.as_raw_fd(), Relaxed);
@@ -187,6 +193,17 @@ impl Sessions {
         }
     }
 
+    /// Returns false if the host has closed the session, whose client may be told that it has failed.
+    pub fn begin_commit(&self, commit: Commit) -> bool {
+        lock(&self.current).as_mut().is_none_or(|it| it.commits.begin(commit, it.slot))
+    }
+
+    pub fn end_transaction(&self, has_changed_something: bool) {
+        if let Some(session) = lock(&self.current).as_mut() {
+            session.commits.end_transaction(has_changed_something, session.slot);
+        }
+    }
+
     /// Writes to the client with `send`, unless the host has cut the session off.
     pub fn send(
         &self,
@@ -226,6 +243,12 @@ impl Sessions {
         }
         if is_before_another && sent == Ok(bytes.len()) {
             session.pipeline.note_answered();
+        }
+        if session.commits.is_unanswered()
+            && sent == Ok(bytes.len())
+            && session.replies.has_ended_reply()
+        {
+            session.commits.note_answered();
         }
         if !session.pipeline.is_holding() {
             session.end_sending();

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use silt_base::scheduling::{RunQueue, Slice};
 use silt_base::{Context, Error, Result, runtimes};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest, split};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Notify;
@@ -186,17 +186,19 @@ const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(10);
 ///
 /// A client may take any time over a live server's replies, and [`LAST_WORDS_PATIENCE`] over the rest.
 /// `server_socket` is a duplicate, which shows the server's end while nothing is read from it.
+/// Once `closing` returns, the server sees the end of the requests, and its replies still pass.
 pub async fn relay(
     client: impl AsyncRead + AsyncWrite,
     server: impl AsyncRead + AsyncWrite,
     server_socket: OwnedFd,
+    closing: impl Future<Output = ()>,
 ) -> std::io::Result<()> {
     let is_overdue = async {
         until_hung_up(&server_socket).await;
         sleep(LAST_WORDS_PATIENCE).await;
     };
     tokio::select! {
-        carried = carry(client, server) => carried,
+        carried = carry(client, server, closing) => carried,
         () = is_overdue => Err(std::io::ErrorKind::TimedOut.into()),
     }
 }
@@ -204,11 +206,22 @@ pub async fn relay(
 /// Ends a relay's connection to another relay. An orderly close would wait behind whatever that
 /// one's client leaves unread, so it is reset unless it hangs up in time.
 pub async fn part_from(relay: Stream) -> std::io::Result<()> {
-    let socket = socket_of(&relay);
-    if timeout(LAST_WORDS_PATIENCE, until_hung_up(socket)).await.is_err() {
-        socket2::SockRef::from(socket).set_linger(Some(Duration::ZERO))?;
+    if timeout(LAST_WORDS_PATIENCE, until_hung_up(socket_of(&relay))).await.is_err() {
+        reset(relay)?;
     }
     Ok(())
+}
+
+/// Ends a relay's connection to another relay at once, with whatever is unsent.
+pub fn reset(relay: Stream) -> std::io::Result<()> {
+    socket2::SockRef::from(socket_of(&relay)).set_linger(Some(Duration::ZERO))
+}
+
+/// Returns once the other relay has reset the connection. Unlike the end of its bytes, which may be
+/// a client's half-close, that says that no reply can reach the client.
+pub fn until_reset(relay: &Stream) -> std::io::Result<impl Future<Output = ()> + use<>> {
+    let socket = TcpStream::from_std(socket_of(relay).as_fd().try_clone_to_owned()?.into())?;
+    Ok(async move { drop(socket.ready(Interest::ERROR).await) })
 }
 
 /// It polls, since waiting for the socket would wake this task for each message.
@@ -223,11 +236,18 @@ async fn until_hung_up(socket: &impl AsFd) {
 async fn carry(
     client: impl AsyncRead + AsyncWrite,
     server: impl AsyncRead + AsyncWrite,
+    closing: impl Future<Output = ()>,
 ) -> std::io::Result<()> {
     /// How long a client has to read a session's last message and hang up.
     const LINGER: Duration = Duration::from_secs(1);
-    let ((from_client, to_client), (from_server, to_server)) = (split(client), split(server));
-    let mut requests = pin!(copy(from_client, to_server));
+    let ((from_client, to_client), (from_server, mut to_server)) = (split(client), split(server));
+    let mut requests = pin!(async {
+        tokio::select! {
+            biased;
+            sent = copy(from_client, &mut to_server) => sent,
+            () = closing => to_server.shutdown().await,
+        }
+    });
     let mut replies = pin!(copy(from_server, to_client));
     tokio::select! {
         // If the server has gone, its last words are still to be passed on.

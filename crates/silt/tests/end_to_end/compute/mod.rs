@@ -19,6 +19,7 @@ mod postgres_state;
 mod restored_cluster;
 mod scans;
 mod scratch;
+mod session_ends;
 mod slow_stops;
 mod stale_pages;
 mod stopped_branches;
