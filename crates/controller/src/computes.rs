@@ -88,7 +88,7 @@ impl Computes {
     pub fn has_lost_host(&self, compute: &Compute) -> bool {
         let roster = self.nodes.roster();
         roster.get(compute.host).is_none_or(|host| {
-            roster.is_lost(host) && !(compute.is_disposable && host.may_recover())
+            roster.is_lost(host) && !(compute.is_for_a_run && host.may_recover())
         })
     }
 
@@ -368,7 +368,7 @@ mod tests {
             id,
             host: "host".parse().unwrap(),
             host_boot: BootId(7),
-            is_disposable: false,
+            is_for_a_run: false,
             timeline: TimelineRef { tenant: TenantId(1), id: TimelineId(1) },
             pin: None,
             created_at: Timestamp(0),

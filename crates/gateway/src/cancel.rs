@@ -48,7 +48,7 @@ mod tests {
         let placement = |id| Placement {
             host: "compute-1".parse().unwrap(),
             compute: ComputeId(id),
-            is_disposable: false,
+            is_for_a_run: false,
         };
         let keys = CancelKeys::default();
         let first = keys.register(7, placement(1));

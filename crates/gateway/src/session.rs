@@ -27,7 +27,7 @@ use crate::{Gateway, METRICS};
 const HOST_SILENCE_MAX: Duration = Duration::from_secs(4);
 /// Or for this long, if another host answers. By then controllers would start the branch there.
 const HOST_SILENCE_WITH_ANOTHER: Duration = Duration::from_millis(2500);
-/// A disposable fork's client has nowhere else to go, so a host that may only be starved gets longer.
+/// A run fails with its sessions, so a host that may only be starved gets longer.
 const HOST_SILENCE_IN_A_RUN: Duration = Duration::from_secs(5);
 /// How long a stopping gateway still relays replies. The sessions that end first free their locks,
 /// and the statements that waited for those then commit.
@@ -108,9 +108,8 @@ impl<'a> Attached<'a> {
         let _relay = (!matches!(path, Path::Direct(_))).then(|| gateway.relays.token());
         count_session(gateway, 1);
         match path {
-            Path::Direct(courier) => match hand_over(courier, client, placement) {
-                Ok(None) => hold_key(host).await,
-                Ok(Some(socket)) => tokio::select! {
+            Path::Direct(courier) => match hand_over(courier, client) {
+                Ok(socket) => tokio::select! {
                     () = hold_key(host) => {}
                     () = host_hangs => drop(socket.shutdown(Shutdown::Both)),
                 },
@@ -137,7 +136,7 @@ impl<'a> Attached<'a> {
     }
 }
 
-async fn until_host_is_lost(health: &Health, Placement { host, is_disposable, .. }: Placement) {
+async fn until_host_is_lost(health: &Health, Placement { host, is_for_a_run, .. }: Placement) {
     // Only for tests of fencing, which need a deposed writer to keep its clients. In production they
     // would hang: see journal/bugs/frozen-host-holds-its-clients.md.
     if planted::is_on("frozen-hosts-keep-sessions") {
@@ -145,7 +144,7 @@ async fn until_host_is_lost(health: &Health, Placement { host, is_disposable, ..
     }
     // It has just attached this session, perhaps straight after an outage.
     health.note_success(Check::Peer(host));
-    if is_disposable {
+    if is_for_a_run {
         return health.until_failing_for(Check::Peer(host), HOST_SILENCE_IN_A_RUN).await;
     }
     let is_the_odd_one = async {
@@ -174,18 +173,13 @@ fn local_path(ticket: Ticket, can_hand_over: bool) -> std::io::Result<Path> {
     courier.hand_over(&theirs, &[]).map(|()| Path::Relayed(ours))
 }
 
-/// Returns a copy of the socket, by which to free the client of a host that hangs. A disposable
-/// fork's session without TLS is left to go on, as far as Postgres can by itself.
-fn hand_over(
-    courier: Courier,
-    client: Client,
-    placement: Placement,
-) -> Result<Option<std::net::TcpStream>> {
+/// Returns a copy of the socket, by which to free the client of a host that hangs.
+fn hand_over(courier: Courier, client: Client) -> Result<std::net::TcpStream> {
     let (socket, keys) = client.into_parts()?;
     // A socket that the runtime still watched would wake it for each query.
     let socket = socket.into_std()?;
     courier.hand_over(&socket, &keys.as_ref().map(Keys::encode).unwrap_or_default())?;
-    Ok((keys.is_some() || !placement.is_disposable).then_some(socket))
+    Ok(socket)
 }
 
 fn take_place(gateway: &Gateway, login: &Login) -> Result<Place<String>> {

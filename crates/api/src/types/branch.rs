@@ -27,7 +27,7 @@ pub struct Branch {
     /// It cannot be deleted, reset or given a time to live.
     #[serde(default)]
     pub protected: bool,
-    /// It answers without asking a quorum, and is never taken from a silent host.
+    /// Silt 0.2 made it, and it may still be tied to its host. It becomes ordinary by itself.
     #[serde(default)]
     pub disposable: bool,
     /// What its maker called it, to recognise it later.
@@ -57,8 +57,7 @@ pub struct CreateBranch {
     /// connection. The reply does not wait for that: its URL works straight away.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub start: bool,
-    /// Its answers wait for no quorum. In return it gets no other writer while its host is silent:
-    /// a connection, a reset, a restore or an undelete then fails.
+    /// Has no effect. Clients of Silt 0.2 send it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub disposable: bool,
 }
@@ -78,7 +77,7 @@ pub struct UpdateBranch {
     #[serde(default, deserialize_with = "given", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub ttl_seconds: Option<Option<u64>>,
-    /// False makes a disposable fork an ordinary one, and fails with `conflict` while its host is
+    /// False makes a disposable fork of Silt 0.2 ordinary at once, and fails while its host is
     /// silent. True is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disposable: Option<bool>,

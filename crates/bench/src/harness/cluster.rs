@@ -137,8 +137,7 @@ impl Branch {
         /// Silt 0.1 refuses the field. A process measures only one cluster.
         static IS_REFUSED: AtomicBool = AtomicBool::new(false);
         let ttl_seconds = (!is_ordinary).then_some(RUN_TTL_SECONDS);
-        let request =
-            CreateBranch { disposable: !is_ordinary, ttl_seconds, ..self.request(name.into(), at) };
+        let request = CreateBranch { ttl_seconds, ..self.request(name.into(), at) };
         if !IS_REFUSED.load(Relaxed) {
             match self.create(&CreateBranch { start: true, ..request.clone() }).await {
                 Err(error) if error.to_string().contains("unknown field `start`") => {
@@ -155,18 +154,7 @@ impl Branch {
     }
 
     async fn create(&self, request: &CreateBranch) -> Result<Self> {
-        /// Earlier releases refuse the field.
-        static HAS_DISPOSABLE: AtomicBool = AtomicBool::new(true);
-        let fork = loop {
-            let disposable = request.disposable && HAS_DISPOSABLE.load(Relaxed);
-            let request = CreateBranch { disposable, ..request.clone() };
-            match self.api.create_branch(&self.tenant, &request).await {
-                Err(error) if error.to_string().contains("unknown field `disposable`") => {
-                    HAS_DISPOSABLE.store(false, Relaxed);
-                }
-                outcome => break outcome.context("fork")?,
-            }
-        };
+        let fork = self.api.create_branch(&self.tenant, request).await.context("fork")?;
         let url = fork.url.ok_or_else(|| Error::internal("a new branch came without its URL"))?;
         Ok(Self { api: self.api.clone(), tenant: fork.tenant, name: fork.name, url })
     }

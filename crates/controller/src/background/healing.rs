@@ -112,7 +112,7 @@ impl Healer {
     /// A run would not come back, so it is left for as long as the host may only be starved.
     async fn evacuate(&self, host: &Known) -> Result<()> {
         let kill = |compute: Compute| async move {
-            match compute.is_disposable && host.may_recover() {
+            match compute.is_for_a_run && host.may_recover() {
                 true => Ok(()),
                 false => self.computes.stop(&compute, true).await,
             }

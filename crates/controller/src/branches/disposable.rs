@@ -42,7 +42,7 @@ impl Branches {
     /// Makes room for a successor of a compute whose host does not answer. A sole writer can have
     /// none, and its run may still go on. So it keeps its lease, and its claim is returned.
     pub(super) async fn end_lease_unheard(&self, compute: &Compute) -> Result<Option<Arc<Claim>>> {
-        if compute.is_disposable
+        if compute.is_for_a_run
             && let Some(timeline) = self.rows.get(&Timeline::at(compute.timeline)).await?
             && let Some(claim) = Box::pin(self.history.log(&timeline).known_claim()).await
             && claim.holder.compute == compute.id

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use silt_api::{At, CreateBranch, FIRST_BRANCH, Timestamp, check_branch_name};
-use silt_base::{Error, Result, TimelineId};
+use silt_base::{Error, Result, TimelineId, planted};
 
 pub use self::change::record_rescue;
 pub use self::logins::Logins;
@@ -33,6 +33,8 @@ use crate::rows::{
 };
 
 const LABEL_LENGTH_MAX: usize = 200;
+/// `silt run` gives its fork no more than this at a time.
+const RUN_TIME_TO_LIVE_MAX: Duration = Duration::from_hours(1);
 
 /// A branch as a request names it, in a tenant that the caller was found to reach.
 #[derive(Clone, Copy)]
@@ -203,7 +205,7 @@ impl Branches {
                 dated_early_by: now.cluster.since(created_at),
                 ..new_branch(&wanted.name, &child, created_at)
             };
-            if wanted.disposable {
+            if wanted.disposable && planted::is_on("forks-are-disposable") {
                 branch.disposability = Disposability::Disposable;
             }
             branch.safeguards.is_by_forks_only = request.caller.is_forks_only;
@@ -218,8 +220,8 @@ impl Branches {
             Ok((branch, also(&transaction, child), undated, Some(grant)))
         });
         let (branch, added, undated, _grant) = create.await?;
-        // A disposable fork is soon dropped, and that is slower once its row has changed.
-        if let Some(point) = undated.filter(|_| !wanted.disposable) {
+        // A run's fork is soon dropped, and that is slower once its row has changed.
+        if let Some(point) = undated.filter(|_| !is_for_a_run(wanted)) {
             self.fill_in_moment(&branch, point);
         }
         METRICS.fork_seconds.observe(began.elapsed().as_secs_f64());
@@ -288,6 +290,11 @@ pub fn new_branch(name: &str, timeline: &Timeline, created_at: Timestamp) -> Bra
         has_superuser: false,
         rewinds: 0,
     }
+}
+
+/// Whether the fork is used at once, and not for long.
+fn is_for_a_run(wanted: &CreateBranch) -> bool {
+    wanted.start && wanted.ttl_seconds.is_some_and(|it| it <= RUN_TIME_TO_LIVE_MAX.as_secs())
 }
 
 pub fn tail_name(rescued: TimelineId) -> String {

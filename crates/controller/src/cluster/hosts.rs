@@ -39,7 +39,7 @@ pub struct PlacementHints<'a> {
     /// The version that the host must have.
     pub postgres: Option<PostgresVersion>,
     pub avoid: &'a [NodeName],
-    pub is_disposable: bool,
+    pub is_for_a_run: bool,
 }
 
 /// A compute host with room. If all are full, one is still asked, since only it knows whether

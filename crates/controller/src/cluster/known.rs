@@ -17,7 +17,7 @@ const BUSY_MARGIN_PERCENT: u8 = 15;
 pub(super) const PROMPT_WITHIN: Duration = Duration::from_millis(1250);
 /// Nor are they blamed until they have had this long to reconnect.
 const STEADY_AFTER: Duration = Duration::from_secs(5);
-/// How long a host is broken before its disposable forks are given up.
+/// How long a host is broken before its runs are given up.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(15);
 
 /// How fit a node is for work, the fittest first.

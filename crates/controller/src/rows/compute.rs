@@ -20,9 +20,9 @@ pub struct Compute {
     /// What it shows if it is read-only. This may lie in an ancestor.
     pub pin: Option<Pin>,
     pub created_at: Timestamp,
-    /// Whether its branch was disposable at its start. To end it then fails a run, and helps nobody.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_disposable: bool,
+    /// Whether it was started with a short-lived fork, as by `silt run`. To end it fails that run.
+    #[serde(rename = "is_disposable", default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_for_a_run: bool,
 }
 
 impl Compute {
@@ -35,7 +35,7 @@ impl Compute {
     }
 
     pub fn placement(&self) -> Placement {
-        Placement { host: self.host, compute: self.id, is_disposable: self.is_disposable }
+        Placement { host: self.host, compute: self.id, is_for_a_run: self.is_for_a_run }
     }
 
     pub fn read_only_at(&self) -> Option<Lsn> {

@@ -28,7 +28,7 @@ impl Fixture {
             id: ComputeId(1),
             host: name(HOST.1),
             host_boot: BootId(1),
-            is_disposable: false,
+            is_for_a_run: false,
             timeline: fixture.main.reference(),
             pin: None,
             created_at: Timestamp(0),
@@ -97,7 +97,7 @@ async fn a_run_outlives_a_few_seconds_in_which_its_host_fails_link_checks() {
     let fixture = Fixture::with_a_compute().await;
     let (computes, spare) = (&fixture.controller.computes, (Role::Compute, "spare"));
     let primary = computes.writer(fixture.main.id).await.unwrap().unwrap();
-    let run = Compute { is_disposable: true, ..primary.clone() };
+    let run = Compute { is_for_a_run: true, ..primary.clone() };
     fixture.put(&run).await;
     fixture.pass(10, &[ME, HOST, spare, GATEWAY], &[]);
     for (seconds, is_spared) in [(3, true), (20, false)] {

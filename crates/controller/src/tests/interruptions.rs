@@ -81,7 +81,7 @@ impl Fixture {
             id: ComputeId::generate(),
             host: name("gone"),
             host_boot: BootId(1),
-            is_disposable: false,
+            is_for_a_run: false,
             timeline: self.main.reference(),
             pin: Some(pin),
             created_at: Timestamp::now(),

@@ -53,7 +53,8 @@ impl Client {
         }
     }
 
-    /// Forks at a moment of `landmark`, or else at the head. Half of the forks are disposable.
+    /// Forks at a moment of `landmark`, or else at the head. Half of the forks ask to be
+    /// disposable, which only a controller of 0.2 grants.
     pub async fn fork(
         &mut self,
         parent: &Branch,

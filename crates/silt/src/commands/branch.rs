@@ -32,7 +32,7 @@ pub enum Command {
         /// Start its compute at once, and print only its URL
         #[arg(long)]
         start: bool,
-        /// Answer faster, as `silt run` does, but never fail over while its host is silent
+        /// Has no effect: every fork fails over
         #[arg(long)]
         disposable: bool,
     },
@@ -126,13 +126,12 @@ impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, output) = (context.client()?, context.output);
         match self {
-            Self::Create { new: BranchAt { path, at }, from, ttl, start, disposable } => {
+            Self::Create { new: BranchAt { path, at }, from, ttl, start, disposable: _ } => {
                 let from = within(&path.tenant, &from)?;
                 let request = CreateBranch {
                     at,
                     ttl_seconds: ttl,
                     start,
-                    disposable,
                     ..CreateBranch::fork(&path.branch, from)
                 };
                 let branch = client.create_branch(&path.tenant, &request).await?;

@@ -208,7 +208,8 @@ pub struct Placement {
     pub host: NodeName,
     pub compute: ComputeId,
     /// If so, its clients would not go on elsewhere once their sessions were ended.
-    pub is_disposable: bool,
+    #[serde(rename = "is_disposable")]
+    pub is_for_a_run: bool,
 }
 
 /// What a gateway needs for a login, as of one moment.

@@ -102,7 +102,7 @@ pub struct Options {
     /// Connections that share each run's tests, side by side
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=32))]
     connections: u8,
-    /// Forks are ordinary branches, and not as `silt run` makes them
+    /// Forks have no time to live, unlike those of `silt run`
     #[arg(long)]
     ordinary_branches: bool,
     /// How long primaries are left to warm up, and then measured without runs, before and after them

@@ -40,7 +40,6 @@ pub fn report(report: &mut Report, options: &Options, judged: &[Judged]) {
     let rounds = |run: &Judged, timing: Timing| {
         timing.quorum_rounds.count as f64 / run.planned.script.requests() as f64
     };
-    let rounds_goal = if options.ordinary_branches { 1.0 } else { 0.0 };
     for (name, samples, goal) in [
         (
             "largest_tenant_dependent_reads_p99",
@@ -48,7 +47,7 @@ pub fn report(report: &mut Report, options: &Options, judged: &[Judged]) {
             DEPENDENT_READS_GOAL,
         ),
         ("active_tenant_object_reads_waited_p99", of(&is_active, &object_requests), 0.0),
-        ("quorum_rounds_per_request_p99", of(&|run| run.is_new_fork(), &rounds), rounds_goal),
+        ("quorum_rounds_per_request_p99", of(&|run| run.is_new_fork(), &rounds), 1.0),
     ] {
         if samples.count() > 0 {
             report.goal(name, samples.p99(), goal);

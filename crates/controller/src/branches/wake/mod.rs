@@ -18,7 +18,7 @@ use silt_wire::protocol::control::{Login, Lookup, Password};
 pub use self::announcements::Announcements;
 use self::start::{Attempt, Preparation, Woken};
 use super::sanitizing::check_login;
-use super::{BranchPath, Branches, Logins};
+use super::{BranchPath, Branches, Logins, is_for_a_run};
 use crate::admission::Admitted;
 use crate::cluster::hosts::{self, PlacementHints};
 use crate::cluster::{Memberships, Nodes, Shards, placement, set_membership};
@@ -26,8 +26,8 @@ use crate::computes::Computes;
 use crate::history::History;
 use crate::metrics::METRICS;
 use crate::rows::{
-    Announcement, Branch, Compute, Decision, Disposability, Holder, Receipt, RequestId, Rows, Slot,
-    Tenant, Timeline, Transaction, Unconfirmed,
+    Announcement, Branch, Compute, Decision, Holder, Receipt, RequestId, Rows, Slot, Tenant,
+    Timeline, Transaction, Unconfirmed,
 };
 
 /// Long enough for a silent host to be found down, and shorter than a gateway waits.
@@ -93,7 +93,8 @@ impl Waker {
             place.as_ref()?;
             transaction.expect_absent(Slot::at(timeline.id, None));
             let slot = Slot::empty(timeline.id, None);
-            let hints = PlacementHints { is_disposable: wanted.disposable, ..Default::default() };
+            let is_for_a_run = is_for_a_run(wanted);
+            let hints = PlacementHints { is_for_a_run, ..Default::default() };
             let reserved = self.record_writer(transaction, timeline, slot, hints).ok()?;
             // Beside the commit, which takes longer.
             let (nodes, host, id) = (self.nodes.clone(), reserved.compute.host, tenant.facts.id);
@@ -291,8 +292,6 @@ impl Waker {
                 _ => self.branches.open(&transaction, path).await?,
             };
             let row = timeline.clone();
-            let is_disposable = branch.disposability == Disposability::Disposable;
-            let hints = PlacementHints { is_disposable, ..hints };
             if let Occasion::Start(request) | Occasion::Takeover(request) = occasion {
                 request.caller.require_access(&branch)?;
             }
@@ -439,7 +438,7 @@ impl Waker {
             timeline: timeline.reference(),
             pin: None,
             created_at: Timestamp::now(),
-            is_disposable: hints.is_disposable,
+            is_for_a_run: hints.is_for_a_run,
         };
         roster.count_placed(compute.host);
         Ok(compute)

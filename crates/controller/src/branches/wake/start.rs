@@ -224,7 +224,8 @@ impl Waker {
             is_fork,
             is_protected: branch.is_protected,
             has_superuser: branch.has_superuser,
-            is_disposable: branch.disposability == Disposability::Disposable,
+            is_disposable: branch.disposability == Disposability::Disposable
+                && planted::is_on("forks-are-disposable"),
             released_claim,
             may_decline,
             is_first_writer,

@@ -100,21 +100,8 @@ async fn check_host(client: &Client, fork: &BranchPath) -> Result<()> {
 
 /// Returns when the fork expires.
 async fn keep(client: &Client, fork: &BranchPath, time: Duration) -> Result<Option<Timestamp>> {
-    let update = async |change| client.update_branch(&fork.tenant, &fork.branch, &change).await;
-    // Two requests, so that a silent host does not cost the fork its time.
-    let renewed = update(UpdateBranch::expire_after(Some(time.as_secs()))).await;
-    match (renewed, update(UpdateBranch::make_ordinary()).await) {
-        (Ok(_), Ok(branch)) => Ok(branch.expires_at),
-        (Ok(branch), Err(error)) => {
-            eprintln!("warning: {fork} stays disposable: {error}");
-            Ok(branch.expires_at)
-        }
-        (Err(error), Ok(branch)) => {
-            eprintln!("warning: {fork} keeps its earlier time to live: {error}");
-            Ok(branch.expires_at)
-        }
-        (Err(error), Err(_)) => Err(error),
-    }
+    let renewal = UpdateBranch::expire_after(Some(time.as_secs()));
+    Ok(client.update_branch(&fork.tenant, &fork.branch, &renewal).await?.expires_at)
 }
 
 /// With the beginnings of their details and statements.

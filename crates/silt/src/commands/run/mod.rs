@@ -73,7 +73,6 @@ impl Run {
         let request = CreateBranch {
             at,
             start: true,
-            disposable: true,
             ttl_seconds: Some(TIME_TO_LIVE.as_secs()),
             ..CreateBranch::fork(&branch, parent.branch)
         };

@@ -31,7 +31,7 @@ impl Shop {
 async fn a_host_that_is_told_to_stop_moves_its_branches_and_outlasts_its_runs() {
     let shop = Shop::start().await;
     for name in ["run", "between-steps"] {
-        let fork = CreateBranch { disposable: true, ..CreateBranch::fork(name, "main") };
+        let fork = CreateBranch::fork(name, "main");
         shop.api.create_branch("shop", &fork).await.unwrap();
         shop.write(name, 1).await;
     }

@@ -24,8 +24,11 @@ async fn a_new_fork_avoids_a_host_and_a_gateway_that_have_just_frozen() {
     let api = cluster.api().await;
     for node in ["gateway-1", "compute-1", "gateway-2", "compute-2"] {
         cluster.pause_node(node);
-        let wanted =
-            CreateBranch { start: true, disposable: true, ..CreateBranch::fork(node, "main") };
+        let wanted = CreateBranch {
+            start: true,
+            ttl_seconds: Some(600),
+            ..CreateBranch::fork(node, "main")
+        };
         let url = api.create_branch("shop", &wanted).await.unwrap().url.unwrap();
         let ((first, _), (_, rest)) = (url.split_once(',').unwrap(), url.rsplit_once('/').unwrap());
         let only_first = format!("{first}/{}", rest.split_once('?').unwrap().0);

@@ -42,13 +42,9 @@ const COSTS: &[Row] = &[
 
     ("a transaction of four statements",    [     3,      0,      0,   0,   1,      0]),
 
-    ("a disposable fork's select",          [     0,      0,      0,   0,   0,      0]),
-
-    ("a disposable fork's transaction",     [     1,      0,      0,   0,   1,      0]),
-
     ("a drop",                              [     3,      5,      0,   1,   0,      0]),
 
-    ("a started fork, to its first answer", [     6,      6,      0,   5,  11,     60]),
+    ("a started fork, to its first answer", [     8,      6,      0,   5,  11,     60]),
 ];
 
 const SCHEMA: &str = "
@@ -122,7 +118,7 @@ async fn ordinary_fork(meter: &mut Meter, name: &str) {
 async fn started_fork(meter: &mut Meter, name: &str) {
     let (api, monitors) = (meter.cluster.api().await, meter.monitors.clone());
     let fork = CreateBranch::fork(name, "main");
-    let wanted = CreateBranch { start: true, disposable: true, ttl_seconds: Some(600), ..fork };
+    let wanted = CreateBranch { start: true, ttl_seconds: Some(600), ..fork };
     let starts = monitors.ended("start_ahead").await;
     let to_first_answer = async {
         let fork = api.create_branch("shop", &wanted).await.unwrap();
@@ -132,12 +128,7 @@ async fn started_fork(meter: &mut Meter, name: &str) {
         assert_eq!(psql.run("SELECT 1;").await, ["1"]);
         psql
     };
-    let mut psql = meter.count("a started fork, to its first answer", to_first_answer).await;
-    meter.count("a disposable fork's select", psql.run("SELECT 1;")).await;
-    // Only its commit waits.
-    let transaction = "BEGIN; TABLE orders; INSERT INTO orders VALUES (1); TABLE orders; COMMIT;";
-    psql.run(transaction).await;
-    meter.count("a disposable fork's transaction", psql.run(transaction)).await;
+    let psql = meter.count("a started fork, to its first answer", to_first_answer).await;
     psql.close().await;
     meter.count("a drop", api.delete_branch("shop", name)).await.unwrap();
 }

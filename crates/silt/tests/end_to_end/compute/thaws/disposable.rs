@@ -13,17 +13,27 @@ use crate::log::rescue::lose_two_disks;
 
 const ACCEPTORS: [&str; 3] = ["acceptor-1", "acceptor-2", "acceptor-3"];
 
+/// What `silt run` of 0.2 asks for.
+fn run_of_0_2() -> CreateBranch {
+    let fork = CreateBranch::fork("run", "main");
+    CreateBranch { start: true, disposable: true, ttl_seconds: Some(600), ..fork }
+}
+
 impl Freeze {
     /// Makes `shop/run`, whose row is 7, and a session that has the pages to read it.
     async fn disposable(bugs: &str) -> (Self, Session) {
         let builder = Cluster::builder().embedded().arguments("--compute-hosts 2");
+        let bugs = format!("forks-are-disposable,{bugs}");
         let cluster =
             builder.setting("SILT_PLANTED_BUG", bugs).keeping_frozen_sessions().start().await;
         cluster.create_tenant("shop").await.execute("create table rows as select 1 as n").await;
-        cluster.silt("branch create shop/run --disposable").await;
+        cluster.api().await.create_branch("shop", &run_of_0_2()).await.unwrap();
         let session = cluster.connect("shop/run").await;
         session.execute("update rows set n = 7").await;
         session.execute(READ).await;
+        // Or it could not be protected.
+        let for_ever = UpdateBranch::expire_after(None);
+        cluster.api().await.update_branch("shop", "run", &for_ever).await.unwrap();
         let host = cluster.api().await.compute("shop", "run").await.unwrap().host.to_string();
         (Self { cluster, host }, session)
     }
@@ -70,6 +80,21 @@ impl Freeze {
     async fn read(&self, branch: &str) -> i64 {
         self.cluster.connect(branch).await.number(READ).await
     }
+}
+
+#[tokio::test]
+async fn a_fork_that_asks_to_be_disposable_fails_over_and_answers_nothing_stale() {
+    let Freeze { cluster, .. } = Freeze::prepare().await;
+    let api = cluster.api().await;
+    cluster.silt("branch create shop/other --disposable").await;
+    api.create_branch("shop", &run_of_0_2()).await.unwrap();
+    let session = cluster.connect("shop/run").await;
+    session.execute(READ).await;
+    let host = api.compute("shop", "run").await.unwrap().host.to_string();
+    cluster.lose_touch_with_host(&host).await;
+    cluster.connect("shop/run").await.execute("update rows set n = 2").await;
+    assert!(!api.branch("shop", "other").await.unwrap().disposable);
+    Freeze { cluster, host }.thaw(session.try_rows(READ)).await.unwrap_err();
 }
 
 #[tokio::test]
