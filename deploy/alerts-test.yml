@@ -39,6 +39,18 @@ tests:
           - exp_labels: { severity: ticket }
             exp_annotations: { summary: The catalog has had no backup for 40m 0s }
 
+  - name: nobody releases the deletions of an old catalog
+    interval: 1m
+    input_series:
+      - { series: 'silt_controller_deletions_held{instance="leader"}', values: 0x5 1x10 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: SiltDeletionsHeld }
+      - eval_time: 10m
+        alertname: SiltDeletionsHeld
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "An old catalog frees no space until `silt catalog release`" }
+
   - name: all acceptors vanish
     interval: 1m
     input_series:

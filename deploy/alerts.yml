@@ -49,6 +49,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The catalog has had no backup for {{ $value | humanizeDuration }}" }
 
+      - alert: SiltDeletionsHeld
+        expr: max(silt_controller_deletions_held) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "An old catalog frees no space until `silt catalog release`" }
+
       - alert: SiltLinksLost
         # Everyone misses a node that is down, and SiltNodeDown covers that.
         expr: silt_node_peers_unreachable > scalar(min(silt_controller_nodes_down) or vector(0))

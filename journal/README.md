@@ -79,6 +79,7 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 - [A second opinion](a-second-opinion.md): one member of etcd that has lost a row, and who must confirm it.
 - [Round trips before the first statement](round-trips.md): guessed rows, spare connections, and a start at the fork.
 - [An old catalog](an-old-catalog.md): noticing a restored backup before it does harm.
+- [Distrusting a restored catalog](distrusting-a-restored-catalog.md): gates in place of lists of exceptions.
 - [Half-broken machines](half-broken-machines.md): judging a node by its work, and who is at fault for a link.
 - [Connections that say nothing](strangers.md): a limit on strangers that was itself the attack.
 - [One limiter](fair-shares.md): sessions, connections and requests, and why a quarter each was too much.

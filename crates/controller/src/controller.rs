@@ -13,7 +13,7 @@ use crate::audit_log::AuditLog;
 use crate::background::{
     Cleaner, GcSchedule, Healer, Inspector, Reclaimer, Rescuer, StorageLimits, Uploader, Worker,
 };
-use crate::bootstrap::{Bootstrap, CatalogRollbackGuard, Witnesses};
+use crate::bootstrap::{Bootstrap, CatalogRollbackGuard, DeletionGate, Witnesses};
 use crate::branches::{Announcements, Branches, Logins, Waker};
 use crate::cluster::{AcceptorNames, Clocks, Marks, Memberships, Nodes, Shards, WalSearch};
 use crate::computes::Computes;
@@ -47,6 +47,7 @@ pub struct Controller {
     pub transfers: Transfers,
     pub waker: Waker,
     pub bootstrap: Arc<Bootstrap>,
+    pub deletions: DeletionGate,
     pub uploader: Arc<Uploader>,
     pub rescuer: Rescuer,
     pub open_requests: crate::http::OpenRequests,
@@ -61,6 +62,7 @@ pub struct Controller {
 struct Shared {
     rows: Rows,
     objects: Objects,
+    deletions: DeletionGate,
     gc_schedule: GcSchedule,
     nodes: Arc<Nodes>,
     shards: Arc<Shards>,
@@ -136,6 +138,7 @@ impl Controller {
             worker: Arc::new(shared.worker(bootstrap.clone(), staging_files)),
             snapshot_taker: shared.snapshot_taker(bootstrap.clone(), options),
             rows: shared.rows,
+            deletions: shared.deletions,
             nodes: shared.nodes,
             shards: shared.shards,
             open_requests: Default::default(),
@@ -173,6 +176,7 @@ impl Shared {
             dialer.clone(),
             options.standby_from,
         ));
+        let deletions = DeletionGate::new(rows.clone(), objects.clone(), rollback_guard.clone());
         let search = Arc::new(WalSearch {
             acceptor_names: AcceptorNames::new(objects.clone()),
             rows: rows.clone(),
@@ -195,7 +199,6 @@ impl Shared {
             shards.clone(),
             clocks,
             computes.clone(),
-            acceptors,
             servers,
             search,
         ));
@@ -203,7 +206,8 @@ impl Shared {
             Arc::new(Branches::new(rows.clone(), nodes.clone(), history.clone(), computes.clone()));
         Self {
             tenants: Arc::new(Tenants::new(rows.clone(), shards.clone(), branches.clone())),
-            leases: Leases { rows: rows.clone(), objects: objects.clone() },
+            leases: Leases { rows: rows.clone(), deletions: deletions.clone() },
+            deletions,
             gc_schedule: GcSchedule { period_min: options.cleanup_period },
             rows,
             objects,
@@ -241,7 +245,7 @@ impl Shared {
     }
 
     fn cleaner(&self) -> Cleaner {
-        from_shared!(self, Cleaner { rows, shards, history, computes, objects, gc_schedule })
+        from_shared!(self, Cleaner { rows, shards, history, computes, deletions, gc_schedule })
     }
 
     fn worker(&self, bootstrap: Arc<Bootstrap>, staging_files: StagingFiles) -> Worker {
@@ -261,6 +265,6 @@ impl Shared {
     }
 
     fn reclaimer(&self, staging_files: StagingFiles) -> Reclaimer {
-        from_shared!(self, Reclaimer { rows, history, computes, objects, shards, gc_schedule; staging_files })
+        from_shared!(self, Reclaimer { rows, history, computes, deletions, shards, gc_schedule; staging_files })
     }
 }

@@ -88,6 +88,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             controller.version.run(),
             migrations::in_background(&controller),
             controller.snapshot_taker.run(&node),
+            controller.deletions.keep_publishing(&node),
             healer.run(),
             healer.keep_zones_apart(),
             worker.run(),

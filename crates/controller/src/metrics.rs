@@ -14,6 +14,7 @@ pub struct Metrics {
     pub catalog_snapshot_age_seconds: Gauge,
     pub catalog_witnesses: Gauge,
     pub catalog_witnesses_silent: Gauge,
+    pub deletions_held: Gauge,
     pub request_seconds: Histogram,
     pub requests_failed: Counter,
     pub requests_refused: Counter,
@@ -70,6 +71,10 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         catalog_witnesses_silent: gauge(
             "catalog_witnesses_silent",
             "1 while no change is confirmed because most of the catalog's witnesses do not answer",
+        ),
+        deletions_held: gauge(
+            "deletions_held",
+            "1 from when an old catalog is accepted until `silt catalog release`",
         ),
         request_seconds: seconds("request_seconds", "Time to answer an API request"),
         requests_failed: counter(

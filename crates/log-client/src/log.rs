@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use silt_base::waits::{self, On, Wait, Waits};
@@ -50,6 +51,7 @@ impl Acceptors {
             membership: Arc::new(Mutex::new(timeline.membership.clone().map(Arc::new))),
             patience: PATIENCE,
             lanes: None,
+            emptiness_check: None,
         }
     }
 }
@@ -71,6 +73,9 @@ impl From<Lsn> for Head {
     }
 }
 
+/// Fails unless a log that has no membership may be taken for empty, to reach this goal.
+pub type EmptinessCheck = Arc<dyn Fn(Goal) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+
 /// One timeline's log. Without a membership it is empty.
 ///
 /// Clones share the membership, which follows what acceptors say. Once the timeline is deleted,
@@ -84,6 +89,7 @@ pub struct Log {
     membership: Arc<Mutex<Option<Arc<Membership>>>>,
     patience: Duration,
     pub(crate) lanes: Option<Arc<Lanes>>,
+    emptiness_check: Option<EmptinessCheck>,
 }
 
 impl Log {
@@ -98,6 +104,12 @@ impl Log {
     #[must_use]
     pub fn with_lanes(self, lanes: Arc<Lanes>) -> Self {
         Self { lanes: Some(lanes), ..self }
+    }
+
+    /// For a caller whose word that there is no membership may be out of date.
+    #[must_use]
+    pub fn with_emptiness_check(self, check: EmptinessCheck) -> Self {
+        Self { emptiness_check: Some(check), ..self }
     }
 
     pub fn start(&self) -> Lsn {
@@ -132,7 +144,7 @@ impl Log {
 
     /// Like [`Self::head`], but fails as `Superseded` if the log was sealed before the call.
     pub async fn head_unless_sealed(&self) -> Result<Lsn> {
-        let Some(membership) = self.membership() else { return Ok(self.start) };
+        let Some(membership) = self.membership() else { return self.empty_end(Goal::Head).await };
         let (head, operation) = self.run(Goal::Head, Candidacy::default(), membership).await?;
         let is_open = operation.timeline_state() == TimelineState::Open;
         is_open.then_some(head.position).ok_or_else(|| Error::superseded("its log has been sealed"))
@@ -352,16 +364,26 @@ impl Log {
         members.into_iter().map(ask).collect()
     }
 
+    /// The end of a log that has no membership.
+    async fn empty_end(&self, goal: Goal) -> Result<Lsn> {
+        if let Some(check) = &self.emptiness_check {
+            check(goal).await?;
+        }
+        Ok(self.start)
+    }
+
     async fn achieve(&self, goal: Goal) -> Result<OperationOutcome> {
         match self.membership() {
             Some(membership) => Ok(self.run(goal, Candidacy::default(), membership).await?.0),
-            None => Ok(OperationOutcome { position: self.start, is_unanimous: true }),
+            None => {
+                Ok(OperationOutcome { position: self.empty_end(goal).await?, is_unanimous: true })
+            }
         }
     }
 
     async fn end_after(&self, goal: Goal) -> Result<Head> {
         let Some(membership) = self.membership() else {
-            return Ok(self.start.into());
+            return self.empty_end(goal).await.map(Head::from);
         };
         let (OperationOutcome { position, .. }, operation) =
             self.run(goal, Candidacy::default(), membership).await?;

@@ -72,6 +72,12 @@ impl Client {
         self.call(Method::POST, &["upgrade", "finish"], json(&request)).await.map(|Done {}| ())
     }
 
+    /// Lets the old catalog that took the place of `lost_edition` free space.
+    pub async fn release_deletions(&self, lost_edition: u64) -> Result<()> {
+        let request = ReleaseDeletions { lost_edition };
+        self.call(Method::POST, &["catalog", "release"], json(&request)).await.map(|Done {}| ())
+    }
+
     pub async fn create_token(&self, request: &CreateToken) -> Result<Token> {
         self.call(Method::POST, &["tokens"], json(request)).await
     }

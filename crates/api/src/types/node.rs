@@ -87,6 +87,8 @@ pub struct Authority {
 /// In the [`Node::load`] of the controller that leads, once there is a snapshot of the catalog: how
 /// long ago one last had every change.
 pub const CATALOG_SNAPSHOT_AGE: &str = "catalog_snapshot_age_seconds";
+/// In a controller's [`Node::load`], while deletions are held: the catalog's edition that was given up.
+pub const DELETIONS_HELD: &str = "deletions_held_for_edition";
 
 /// Every node that has joined the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

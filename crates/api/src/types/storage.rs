@@ -94,3 +94,11 @@ pub struct Scrub {
     /// Empty if all exists and is intact.
     pub problems: Vec<String>,
 }
+
+/// Ends the hold on deletions that began when an old catalog was accepted.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReleaseDeletions {
+    /// The edition that was given up, so that a late repeat ends no other hold.
+    pub lost_edition: u64,
+}

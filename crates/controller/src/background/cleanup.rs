@@ -13,13 +13,13 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use silt_api::{CleanupProgress, Timestamp};
-use silt_base::{Lsn, Result, Retention, Shard, TenantId, TimelineId, planted};
+use silt_base::{Error, ErrorKind, Lsn, Result, Retention, Shard, TenantId, TimelineId, planted};
 use silt_log_client::archive;
-use silt_objects::Objects;
 use silt_postgres::tail;
 use silt_wire::protocol::pages::{self, Moment};
 
 use super::GcSchedule;
+use crate::bootstrap::DeletionGate;
 use crate::cluster::Shards;
 use crate::computes::Computes;
 use crate::history::{self, History, window};
@@ -35,7 +35,7 @@ pub struct Cleaner {
     pub shards: Arc<Shards>,
     pub history: Arc<History>,
     pub computes: Arc<Computes>,
-    pub objects: Objects,
+    pub deletions: DeletionGate,
     pub gc_schedule: GcSchedule,
 }
 
@@ -45,8 +45,9 @@ impl Cleaner {
         let Some(timeline) = self.rows.get(&Timeline::at(reference)).await? else { return Ok(()) };
         let horizon = self.clean(&timeline, false).await?.horizon;
         let uploaded = self.history.uploads(&timeline).await?.everywhere();
+        let objects = self.deletions.pass_for(&timeline).await?;
         // An upload that a page server made unasked has not discarded the log that it covers.
-        archive::discard_before(&self.objects, reference.tenant, reference.id, uploaded).await?;
+        archive::discard_before(objects, reference.tenant, reference.id, uploaded).await?;
         let window = window(&self.rows, &timeline).await?;
         let plan = self.rows.transact(|transaction| async move {
             match transaction.get(&Uploads::at(reference.id)).await? {
@@ -70,6 +71,11 @@ impl Cleaner {
     /// Returns what is kept. Page servers that have applied that before are told again only if
     /// `is_forced`.
     pub async fn clean(&self, timeline: &Timeline, is_forced: bool) -> Result<Retention> {
+        let objects = match self.deletions.pass_for(timeline).await {
+            // An operator's client would repeat the request in vain.
+            Err(held) if is_forced && held.kind() == ErrorKind::Busy => Err(Error::conflict(held)),
+            passed => passed,
+        }?;
         let uploads = self.history.uploads(timeline).await?;
         let horizon = self.advance_horizon(timeline, &uploads).await?;
         let retention =
@@ -79,7 +85,7 @@ impl Cleaner {
         let is_news = horizon > timeline.start && uploads.cleaned != summary;
         if uploads.everywhere() > timeline.start && (is_news || is_forced) {
             self.apply(timeline, &retention).await?;
-            self.history.log(timeline).discard_dates(&retention, &self.objects).await?;
+            self.history.log(timeline).discard_dates(&retention, objects).await?;
             let note = self.rows.transact(|transaction| async move {
                 if let Some(now) = transaction.get(&Uploads::at(timeline.id)).await? {
                     transaction.put(&Uploads { cleaned: summary, ..now });

@@ -18,6 +18,7 @@ use silt_objects::{
 };
 
 use super::GcSchedule;
+use crate::bootstrap::DeletionGate;
 use crate::cluster::{Shards, set_owners};
 use crate::computes::Computes;
 use crate::history::{self, History};
@@ -37,7 +38,7 @@ pub struct Reclaimer {
     pub rows: Rows,
     pub history: Arc<History>,
     pub computes: Arc<Computes>,
-    pub objects: Objects,
+    pub deletions: DeletionGate,
     pub staging_files: StagingFiles,
     pub shards: Arc<Shards>,
     pub gc_schedule: GcSchedule,
@@ -59,19 +60,28 @@ impl Reclaimer {
         }
         if is_read {
             if timeline.is_ended {
-                self.delete_objects(&server_logs::prefix(reference)).await?;
+                let objects = self.deletions.pass_for(&timeline).await?;
+                self.delete_objects(objects, &server_logs::prefix(reference)).await?;
             }
             let task = self.gc_schedule.prompt_cleanup(reference);
             return self.rows.write(|transaction| transaction.put(&task)).await;
         }
-        let deleted = self.history.log(&timeline).delete().await;
+        let log = self.history.log(&timeline);
+        let objects = match self.deletions.pass_for(&timeline).await {
+            // Such a log cannot be moved, so its row would keep its acceptors from being drained.
+            Err(_) if !timeline.is_membership_unverified() && log.is_gone().await => {
+                self.deletions.pass_for_reclaimed().await
+            }
+            passed => passed,
+        }?;
+        let deleted = log.delete().await;
         self.history.or_written_off(&timeline, deleted.map(|()| timeline.start)).await?;
         // A page server that misses this drops the timeline once it has been idle.
         self.shards.forget(reference.tenant, Some(timeline.id)).await.ok();
-        self.delete_uploads(&timeline).await?;
-        self.sweep(reference).await?;
+        self.delete_uploads(objects, &timeline).await?;
+        self.sweep_in(objects, reference).await?;
         let first_members = first_members_path(reference.tenant, reference.id);
-        match self.objects.delete(&first_members).await.map_err(classify) {
+        match objects.delete(&first_members).await.map_err(classify) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
             _ => self.remove_rows(reference).await,
         }
@@ -82,6 +92,10 @@ impl Reclaimer {
     /// A missing row does not prove that: a restored catalog lacks later timelines too. But those
     /// still have their first members in object storage, which a reclaim deletes before the row.
     pub async fn sweep(&self, timeline: TimelineRef) -> Result<()> {
+        self.sweep_in(self.deletions.pass().await?, timeline).await
+    }
+
+    async fn sweep_in(&self, objects: &Objects, timeline: TimelineRef) -> Result<()> {
         let is_wanted = match self.rows.get(&Timeline::at(timeline)).await? {
             // The task may come from a catalog that has been replaced since.
             Some(row) => !self.history.is_unreachable(&row).await?,
@@ -90,10 +104,10 @@ impl Reclaimer {
         if is_wanted {
             return Ok(());
         }
-        self.delete_objects(&server_logs::prefix(timeline)).await?;
-        self.delete_objects(&read_profile_prefix(timeline.tenant, timeline.id)).await?;
-        self.delete_objects(&timeline_prefix(timeline.tenant, timeline.id)).await?;
-        self.delete_objects(&later_members_prefix(timeline.tenant, timeline.id)).await
+        self.delete_objects(objects, &server_logs::prefix(timeline)).await?;
+        self.delete_objects(objects, &read_profile_prefix(timeline.tenant, timeline.id)).await?;
+        self.delete_objects(objects, &timeline_prefix(timeline.tenant, timeline.id)).await?;
+        self.delete_objects(objects, &later_members_prefix(timeline.tenant, timeline.id)).await
     }
 
     /// The task is queued by the transaction that removes the tenant's last row, so nothing can
@@ -103,14 +117,15 @@ impl Reclaimer {
         if self.rows.first(&Timeline::of(id)).await?.is_some() {
             return Err(Error::busy("its timelines are still being reclaimed"));
         }
+        let objects = self.deletions.pass().await?;
         self.shards.forget(id, None).await.ok();
-        self.delete_objects(&tenant_prefix(id)).await?;
-        self.delete_objects(&server_logs_prefix(id)).await?;
-        self.delete_objects(&read_profiles_of_tenant(id)).await?;
-        self.delete_objects(&first_members_prefix(id)).await?;
-        self.delete_objects(&later_members_of_tenant(id)).await?;
+        self.delete_objects(objects, &tenant_prefix(id)).await?;
+        self.delete_objects(objects, &server_logs_prefix(id)).await?;
+        self.delete_objects(objects, &read_profiles_of_tenant(id)).await?;
+        self.delete_objects(objects, &first_members_prefix(id)).await?;
+        self.delete_objects(objects, &later_members_of_tenant(id)).await?;
         if tenant.owns_image {
-            silt_layers::delete_image(&self.objects, tenant.facts.image).await?;
+            silt_layers::delete_image(objects, tenant.facts.image).await?;
         }
         let remove = self.rows.transact(|transaction| async move {
             set_owners(&transaction, transaction.get(&Owners::at(id)).await?.as_ref(), None);
@@ -125,20 +140,21 @@ impl Reclaimer {
     ///
     /// A mistake would lose nothing: no WAL is trimmed on the strength of overflow.
     pub async fn sweep_overflow(&self) -> Result<()> {
+        let objects = self.deletions.pass().await?;
         // One listing of all tenants' objects may not fit in memory, and any file could fail it.
-        let top = self.objects.list_with_delimiter(Some(&"tenants".into())).await;
+        let top = objects.list_with_delimiter(Some(&"tenants".into())).await;
         let mut outcome = Ok(());
         for folder in top.map_err(classify)?.common_prefixes {
             if let Some(tenant) = folder.filename().and_then(|name| name.parse().ok()) {
-                outcome = outcome.and(self.sweep_overflow_of(tenant).await);
+                outcome = outcome.and(self.sweep_overflow_of(objects, tenant).await);
             }
         }
         outcome
     }
 
-    async fn sweep_overflow_of(&self, tenant: TenantId) -> Result<()> {
-        for (id, path) in silt_layers::overflow_of(&self.objects, tenant).await? {
-            self.delete_if_orphaned(TimelineRef { tenant, id }, &path).await?;
+    async fn sweep_overflow_of(&self, objects: &Objects, tenant: TenantId) -> Result<()> {
+        for (id, path) in silt_layers::overflow_of(objects, tenant).await? {
+            self.delete_if_orphaned(objects, TimelineRef { tenant, id }, &path).await?;
         }
         Ok(())
     }
@@ -146,33 +162,40 @@ impl Reclaimer {
     /// Deletes the read profiles of timelines that are gone. A purge ends forks, and a fork stores
     /// its profile as it ends, so the put may land after the reclaim. A mistake would lose a hint.
     pub async fn sweep_profiles(&self) -> Result<()> {
-        let mut profiles = self.objects.list(Some(&READ_PROFILES.into())).map_err(classify);
+        let objects = self.deletions.pass().await?;
+        let mut profiles = objects.list(Some(&READ_PROFILES.into())).map_err(classify);
         while let Some(profile) = profiles.try_next().await? {
             if let Some((tenant, id)) = owner_of_read_profile(&profile.location) {
-                self.delete_if_orphaned(TimelineRef { tenant, id }, &profile.location).await?;
+                self.delete_if_orphaned(objects, TimelineRef { tenant, id }, &profile.location)
+                    .await?;
             }
         }
         Ok(())
     }
 
-    async fn delete_if_orphaned(&self, owner: TimelineRef, path: &Path) -> Result<()> {
+    async fn delete_if_orphaned(
+        &self,
+        objects: &Objects,
+        owner: TimelineRef,
+        path: &Path,
+    ) -> Result<()> {
         if self.rows.get(&Timeline::at(owner)).await?.is_some() {
             return Ok(());
         }
-        match self.objects.delete(path).await.map_err(classify) {
+        match objects.delete(path).await.map_err(classify) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
             _ => Ok(()),
         }
     }
 
     /// Manifests must go before their layers, or work that is still under way would report damage.
-    async fn delete_uploads(&self, timeline: &Timeline) -> Result<()> {
+    async fn delete_uploads(&self, objects: &Objects, timeline: &Timeline) -> Result<()> {
         if self.rows.get(&Uploads::at(timeline.id)).await?.is_none() {
             return Ok(());
         }
         for shard in Shard::all(timeline.tenant.shard_count) {
             let name = TimelineName { tenant: timeline.tenant.id, timeline: timeline.id, shard };
-            silt_layers::delete_timeline(&self.objects, name).await?;
+            silt_layers::delete_timeline(objects, name).await?;
         }
         Ok(())
     }
@@ -200,9 +223,9 @@ impl Reclaimer {
     }
 
     /// An empty listing proves that nothing is left, since only the cluster's store gives one.
-    async fn delete_objects(&self, prefix: &Path) -> Result<()> {
-        let paths = self.objects.list(Some(prefix)).map_ok(|object| object.location).boxed();
-        let mut deletions = self.objects.delete_stream(paths);
+    async fn delete_objects(&self, objects: &Objects, prefix: &Path) -> Result<()> {
+        let paths = objects.list(Some(prefix)).map_ok(|object| object.location).boxed();
+        let mut deletions = objects.delete_stream(paths);
         while let Some(deletion) = deletions.next().await {
             match deletion.map_err(classify) {
                 Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),

@@ -6,8 +6,8 @@ use silt_consensus::old_catalog::{generation_floor, skip_past};
 
 use super::deadlines;
 use crate::rows::{
-    Appointment, Edition, Key, LostEdition, Owners, Raises, Row, Rows, Ticket, Timeline,
-    Transaction, Work,
+    Appointment, DeletionHold, Edition, Key, LostEdition, Owners, Raises, Row, Rows, Ticket,
+    Timeline, Transaction, Work,
 };
 
 const ROWS_AT_ONCE: usize = 32;
@@ -52,9 +52,12 @@ impl CatalogRestore {
         // The lost catalog may have seen them spent.
         self.rewrite(|transaction, ticket: Ticket| transaction.delete(ticket.key())).await?;
         deadlines::lift_all(self).await?;
+        let newer = |newest, row: Timeline| std::future::ready(Ok(row.created_at.max(newest)));
+        let newest_timeline = self.rows.scan(Key::all()).try_fold(None, newer).await?;
         let finish = self.rows.transact(|transaction| async move {
             if !self.is_finished(&transaction).await? {
                 transaction.put(&LostEdition(self.lost));
+                transaction.put(&DeletionHold { lost: self.lost, newest_timeline });
                 transaction.put(&Edition(self.lost));
                 transaction.put(&Raises::since(self.lost + 1));
                 transaction.delete(Key::<Appointment>::all());

@@ -1,5 +1,7 @@
 //! An old catalog's deadlines destroy nothing. The lost one may have lifted any of them, by an
 //! undelete or a longer time to live, and the branch may have taken commits since.
+//!
+//! This keeps such branches in reach. It is the [`super::DeletionGate`] that keeps data.
 
 use std::time::Duration;
 

@@ -3,6 +3,7 @@
 
 mod catalog_restore;
 mod deadlines;
+mod deletions;
 mod edition_copies;
 mod rollback_guard;
 mod shared_raises;
@@ -20,6 +21,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub use self::catalog_restore::CatalogRestore;
+pub use self::deletions::DeletionGate;
 pub use self::edition_copies::EditionCopies;
 pub use self::rollback_guard::CatalogRollbackGuard;
 pub use self::witnesses::Witnesses;

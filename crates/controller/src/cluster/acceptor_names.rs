@@ -34,11 +34,12 @@ impl AcceptorNames {
         membership.everyone().all(|member| stored.contains(&member.node))
     }
 
-    /// The object of an acceptor that the catalog lacks, if there is one.
-    pub async fn find_unknown(&self, nodes: &Nodes) -> Result<Option<Path>> {
-        let known = Vec::from_iter(names_in(nodes).into_iter().map(path_of));
+    /// The acceptors that the catalog lacks.
+    pub async fn not_joined(&self, nodes: &Nodes) -> Result<Vec<NodeName>> {
+        let known = names_in(nodes);
         let stored = silt_objects::list(&self.objects, &FOLDER.into()).await?;
-        Ok(stored.into_iter().find(|path| !known.contains(path)))
+        let names = stored.iter().filter_map(|path| path.filename()?.parse().ok());
+        Ok(names.filter(|name| !known.contains(name)).collect())
     }
 
     pub async fn keep_current(&self, nodes: &Nodes) {

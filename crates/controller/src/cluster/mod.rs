@@ -22,6 +22,7 @@ pub mod roster;
 mod shards;
 mod skew;
 mod stand_ins;
+mod unwritten;
 mod wal_search;
 
 pub use acceptor_names::AcceptorNames;
@@ -31,4 +32,5 @@ pub use memberships::{Memberships, crowding, set_membership, unindex};
 pub use nodes::Nodes;
 pub use shards::{READ_HEAD_START, Shards, set_owners};
 pub use skew::SETBACK_TOLERANCE;
+pub use unwritten::Verified;
 pub use wal_search::WalSearch;

@@ -48,7 +48,7 @@ impl WalSearch {
         }
         // Whoever recorded the first writer may have died before this step.
         let has_commits = async {
-            let saved = self.log(timeline).last_known_saved(timeline.start + 1).await;
+            let saved = self.unchecked_log(timeline).last_known_saved(timeline.start + 1).await;
             saved.is_ok_and(|saved| saved > timeline.start)
         };
         if !is_first && has_commits.await {
@@ -102,27 +102,11 @@ impl WalSearch {
         }
     }
 
-    /// Fails unless the row may be believed about where the timeline's WAL is, or that it has none.
-    /// If an old copy of the catalog has passed for current, it puts the row in doubt.
-    pub async fn check_known(&self, timeline: &Timeline) -> Result<()> {
-        // Witnesses that have confirmed every change since it was made would have refused the copy.
-        let since = self.rollback_guard.witnessed_since();
-        let is_witnessed = since.zip(timeline.created_at).is_some_and(|(since, made)| since < made);
-        if timeline.membership.is_none()
-            && !is_witnessed
-            && let Some(first) = self.first_members(timeline.reference()).await?
-        {
-            self.store(timeline, Some(first), Some(Generation(0))).await?;
-            return Err(Error::unavailable("the branch has had a writer meanwhile"));
-        }
-        timeline.check_membership_verified()
-    }
-
     /// Comes before a change of members, which would be unsafe from an old copy of the catalog that
     /// has passed for current. Puts the row in doubt if an acceptor knows better.
     pub async fn check_current(&self, timeline: &Timeline) -> Result<()> {
         let Some(ours) = &timeline.membership else { return Ok(()) };
-        if self.log(timeline).is_membership_current().await {
+        if self.unchecked_log(timeline).is_membership_current().await {
             return Ok(());
         }
         let shown = self.census(timeline).await?.statuses;
@@ -145,7 +129,7 @@ impl WalSearch {
             known = self.first_members(timeline).await?.unwrap_or(known);
         }
         let unknown_acceptor = match known == Membership::UNKNOWN {
-            true => self.acceptor_names.find_unknown(&self.nodes).await?,
+            true => self.acceptor_names.not_joined(&self.nodes).await?.pop(),
             false => None,
         };
         let census =
@@ -178,9 +162,9 @@ impl WalSearch {
                 "an acceptor that may have it is silent"
             }
             Finding::Unheard => match unknown_acceptor {
-                Some(object) => {
-                    &format!("the object {object} names an acceptor that has not joined")
-                }
+                Some(node) => &format!(
+                    "the object acceptor-names/{node} names an acceptor that has not joined"
+                ),
                 None => return self.store(row, None, None).await,
             },
         };
@@ -192,10 +176,10 @@ impl WalSearch {
 
     /// Asks the members, and every acceptor's present disk.
     pub async fn census(&self, timeline: &Timeline) -> Result<Census> {
-        Ok(self.log(timeline).census(self.nodes.every_acceptor().await?).await)
+        Ok(self.unchecked_log(timeline).census(self.nodes.every_acceptor().await?).await)
     }
 
-    fn log(&self, timeline: &Timeline) -> Log {
+    pub(super) fn unchecked_log(&self, timeline: &Timeline) -> Log {
         self.acceptors.log(timeline.tenant.id, &timeline.spec())
     }
 
@@ -240,7 +224,7 @@ impl WalSearch {
     }
 
     /// Does nothing unless the row is still as `before`, and is not written off.
-    async fn store(
+    pub(super) async fn store(
         &self,
         before: &Timeline,
         found: Option<Membership>,

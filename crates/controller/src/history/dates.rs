@@ -24,7 +24,11 @@ impl History {
     /// The end of the last commit that the lineage had saved by `time`, which may no longer be kept.
     pub(super) async fn commit_by(&self, timeline: &Timeline, time: Timestamp) -> Result<Lsn> {
         let log = self.log(timeline);
-        let head = log.head().await;
+        let head = match log.head().await {
+            // The search would take the lack of members for a lack of WAL.
+            Err(error) if timeline.membership.is_none() => return Err(error),
+            head => head,
+        };
         let mut saved = self.saved_by(timeline, time, head.clone()).await?;
         // The member whose clock would decide may be just about to get the last commits.
         if saved.least < saved.most && head.is_ok() && log.catch_up().await.is_ok() {

@@ -21,7 +21,7 @@ use quick_cache::sync::Cache;
 use silt_api::{At, Timestamp};
 use silt_base::{Error, ErrorKind, Lsn, Result, Shard, Term, TimelineId, planted};
 use silt_consensus::TermLsn;
-use silt_log_client::{Acceptors, Log};
+use silt_log_client::Log;
 use silt_page_client::{PageClient, Servers};
 use silt_wire::protocol::pages::Moment;
 pub use times::window;
@@ -73,7 +73,6 @@ pub struct History {
     shards: Arc<Shards>,
     pub clocks: Arc<Clocks>,
     computes: Arc<Computes>,
-    acceptors: Acceptors,
     servers: Servers,
     pub search: Arc<WalSearch>,
     /// The start and the parent of timelines, which never change.
@@ -86,7 +85,6 @@ impl History {
         shards: Arc<Shards>,
         clocks: Arc<Clocks>,
         computes: Arc<Computes>,
-        acceptors: Acceptors,
         servers: Servers,
         search: Arc<WalSearch>,
     ) -> Self {
@@ -95,7 +93,6 @@ impl History {
             shards,
             clocks,
             computes,
-            acceptors,
             servers,
             search,
             forks: Cache::new(FORKS_REMEMBERED),
@@ -103,7 +100,7 @@ impl History {
     }
 
     pub fn log(&self, timeline: &Timeline) -> Log {
-        self.acceptors.log(timeline.tenant.id, &timeline.spec()).with_patience(LOG_PATIENCE)
+        self.search.log(timeline).with_patience(LOG_PATIENCE)
     }
 
     /// Includes every commit that has returned. Those under `synchronous_commit=off` are left out
@@ -187,7 +184,7 @@ impl History {
         at: Option<At>,
     ) -> Result<Point> {
         if !matches!(at, Some(At::Position(_))) {
-            self.search.check_known(timeline).await?;
+            timeline.check_membership_verified()?;
         }
         match at {
             None => {

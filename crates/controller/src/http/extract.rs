@@ -83,7 +83,12 @@ async fn authenticate(
             if caller.as_ref().is_err_and(|error| error.kind() == ErrorKind::Denied) {
                 log_failed_login(peer, &format!("token {id}"));
             }
-            return caller;
+            let caller = caller?;
+            // The token may have been revoked after the snapshot.
+            if caller.tenant.is_some() || !is_for_repairs(parts) {
+                controller.bootstrap.rollback_guard.check_restore_vouched_for().await?;
+            }
+            return Ok(caller);
         }
         Ok(_) => Error::denied("the token is not one for the API"),
         // Showing no token is no guess.
@@ -92,6 +97,16 @@ async fn authenticate(
     };
     fail_login(peer, "an unknown token", presented).await;
     Err(refusal)
+}
+
+/// Whether an operator needs the request to end the wait for silent witnesses.
+fn is_for_repairs(parts: &Parts) -> bool {
+    match Vec::from_iter(parts.uri.path().split('/'))[..] {
+        ["", "v1", "nodes" | "stranded-timelines", ..] => true,
+        // A rescue looks up the tenant's id.
+        ["", "v1", "tenants", _] => parts.method.is_safe(),
+        _ => false,
+    }
 }
 
 /// The same for each repeat of a request, and unlike that of any other caller or operation.

@@ -3,6 +3,7 @@
 mod audit;
 mod authority;
 mod branches;
+mod catalog;
 mod computes;
 mod confirmation;
 mod console;
@@ -86,6 +87,7 @@ pub fn router(controller: Shared) -> Router {
     let (api, mut document) = OpenApiRouter::with_openapi(<Schemas as utoipa::OpenApi>::openapi())
         .merge(nodes::routes())
         .merge(upgrade::routes())
+        .merge(catalog::routes())
         .merge(held_logs::routes())
         .merge(tokens::routes())
         .merge(tenants::routes())

@@ -1,6 +1,7 @@
 //! The rows about the whole cluster.
 
 use serde::{Deserialize, Serialize};
+use silt_api::Timestamp;
 use silt_base::{NodeName, PostgresVersion};
 pub use silt_consensus::witness::{Appointment, Raise, Raises};
 
@@ -130,6 +131,35 @@ pub struct Restoring(pub u64);
 
 impl Row for Restoring {
     const TABLE: &str = "restoring";
+
+    fn key(&self) -> Key<Self> {
+        Key::all()
+    }
+}
+
+/// Marks a catalog that was filled from the snapshot of this edition, until it is vouched for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct UnvouchedRestore(pub u64);
+
+impl Row for UnvouchedRestore {
+    const TABLE: &str = "unvouched-restore";
+
+    fn key(&self) -> Key<Self> {
+        Key::all()
+    }
+}
+
+/// Keeps all data that a lost catalog may need, until an operator releases it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DeletionHold {
+    /// The edition that was given up.
+    pub lost: u64,
+    /// The latest `created_at` of the timelines that the lost catalog knew too.
+    pub newest_timeline: Option<Timestamp>,
+}
+
+impl Row for DeletionHold {
+    const TABLE: &str = "deletion-hold";
 
     fn key(&self) -> Key<Self> {
         Key::all()

@@ -16,7 +16,9 @@ use silt_objects::{Objects, classify};
 use super::{Snapshot, format};
 use crate::bootstrap::{CatalogRollbackGuard, EditionCopies};
 use crate::migrations;
-use crate::rows::{Cluster, Founder, Key, Restoring, Row, Rows, Version, encode};
+use crate::rows::{
+    Appointment, Cluster, Founder, Key, Restoring, Row, Rows, UnvouchedRestore, Version, encode,
+};
 
 const TRANSACTIONS_AT_ONCE: usize = 16;
 const DELETIONS_PER_PAGE: usize = 5000;
@@ -62,7 +64,7 @@ async fn make_current(
     migrations::before_opening(&rows).await?;
     let latest = EditionCopies::new(objects.clone()).list().await?.latest;
     let guard = CatalogRollbackGuard::new(&rows, objects.clone(), accepts_loss.then_some(latest));
-    guard.accept_if_lost().await.map_err(|error| match error.kind() {
+    let was_old = guard.accept_if_lost().await.map_err(|error| match error.kind() {
         ErrorKind::Damaged if !accepts_loss => Error::conflict(format_args!(
             "the catalog has changed since this snapshot of {}, up to edition {latest}. Those \
              changes would be undone: later tenants and branches are lost, and revoked tokens work \
@@ -71,7 +73,12 @@ async fn make_current(
             snapshot.taken_at()
         )),
         _ => error,
-    })
+    })?;
+    // Its witnesses may know of later changes than object storage does.
+    if rows.get(&Key::<Appointment>::all()).await?.is_some() {
+        rows.write(|transaction| transaction.put(&UnvouchedRestore(snapshot.edition))).await?;
+    }
+    Ok(was_old)
 }
 
 async fn fill(catalog: &Catalog, rows: impl IntoIterator<Item = (String, Bytes)>) -> Result<()> {

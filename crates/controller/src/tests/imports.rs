@@ -108,3 +108,21 @@ async fn abandon_an_import() {
     assert_eq!(kind(finish(transfers, id, 1).await), Some(ErrorKind::Superseded));
     assert_eq!(list(&transfers.objects, &image_prefix(id)).await.unwrap(), []);
 }
+
+#[tokio::test]
+async fn an_old_catalog_keeps_the_image_of_an_import_that_has_become_a_tenant() {
+    let (fixture, id) = begin().await;
+    let transfers = &fixture.controller.transfers;
+    transfers.import_piece(id, 0, body(frames(0..5))).await.unwrap();
+    let backup = fixture.back_up().await;
+    finish(transfers, id, 1).await.unwrap();
+    let stored = async || list(&transfers.objects, &image_prefix(id)).await.unwrap();
+    let image = stored().await;
+
+    let leases = fixture.accept(&backup).await.transfers.leases;
+    let (lease, renewed_at) = (TransferId::of_import(id), None);
+    leases.give_up(lease).await;
+    fixture.put(&Transfer { id: lease, holds: Held::Image(id), renewed_at }).await;
+    leases.expire(lease).await.ok();
+    assert_eq!(stored().await, image);
+}

@@ -261,7 +261,7 @@ async fn scrub_passes_over_a_timeline_that_is_being_reclaimed() {
 async fn cleanup_discards_the_archived_log_that_an_unasked_upload_covers() {
     let fixture = Fixture::new().await;
     let Fixture { controller: Controller { cleaner, .. }, main, .. } = &fixture;
-    let (objects, tenant, uploaded) = (&cleaner.objects, main.tenant.id, Lsn(200));
+    let (objects, tenant, uploaded) = (&cleaner.history.search.objects, main.tenant.id, Lsn(200));
     for start in [START, uploaded] {
         archive::put(objects, tenant, main.id, start, vec![0; 100].into()).await.unwrap();
     }

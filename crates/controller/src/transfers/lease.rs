@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use silt_api::{IMPORT_KEPT_FOR, Timestamp};
 use silt_base::{Error, ImageId, Result};
-use silt_objects::Objects;
 
+use crate::bootstrap::DeletionGate;
 use crate::history;
 use crate::rows::{Held, Row, Rows, Transaction, Transfer, TransferId, Work};
 
@@ -23,7 +23,7 @@ fn lifetime(holds: Held) -> Duration {
 #[derive(Clone)]
 pub struct Leases {
     pub rows: Rows,
-    pub objects: Objects,
+    pub deletions: DeletionGate,
 }
 
 impl Leases {
@@ -93,7 +93,7 @@ impl Leases {
             }
         });
         let Some(image) = mark.await? else { return Ok(()) };
-        silt_layers::delete_image(&self.objects, image).await?;
+        silt_layers::delete_image(self.deletions.pass().await?, image).await?;
         self.rows.write(|transaction| transaction.delete(Transfer::at(id))).await
     }
 }

@@ -1,4 +1,4 @@
-//! `silt catalog`: the snapshots of the catalog. These commands need no running node.
+//! `silt catalog`: the snapshots of the catalog. Only a release needs a running node.
 
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -28,6 +28,11 @@ pub enum Command {
         #[command(flatten)]
         place: Place,
     },
+    /// Free space again after an old catalog was accepted; no newer one can be put back then
+    Release {
+        /// The edition that was given up, which `silt status` names
+        edition: u64,
+    },
 }
 
 /// With neither `--dir` nor `--config`, the cluster of `silt up` supplies what is not given.
@@ -48,17 +53,14 @@ pub struct Place {
 
 impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let (Self::Snapshots(place) | Self::Restore { place, .. }) = &self;
-        let is_local = !context.is_remote() && LocalCluster::exists_in(&context.local_dir);
-        if is_local && place.dir.is_none() && place.config.is_none() {
-            // S3's client takes its settings from the environment alone.
-            let mut again = context.local()?.command_in_place_of_controller()?;
-            return Err(again.args(std::env::args_os().skip(1)).exec().into());
-        }
-        let objects = place.objects()?;
         match &self {
-            Self::Snapshots(_) => list(context, &objects).await,
-            Self::Restore { snapshot, accept_loss, .. } => {
+            Self::Snapshots(place) => list(context, &place.objects(context)?).await,
+            Self::Release { edition } => {
+                context.client()?.release_deletions(*edition).await?;
+                context.output.show(&json!({}), "Deletions are not held any more.")
+            }
+            Self::Restore { snapshot, accept_loss, place } => {
+                let objects = place.objects(context)?;
                 let catalog = place.catalog.open(&place.directory()?, None).await;
                 let catalog = catalog.context("the catalog to restore into must be empty")?;
                 let restore =
@@ -71,7 +73,13 @@ impl Command {
 
 impl Place {
     /// With no cluster's id, the store can only be read.
-    fn objects(&self) -> Result<Objects> {
+    fn objects(&self, context: &Context) -> Result<Objects> {
+        let is_local = !context.is_remote() && LocalCluster::exists_in(&context.local_dir);
+        if is_local && self.dir.is_none() && self.config.is_none() {
+            // S3's client takes its settings from the environment alone.
+            let mut again = context.local()?.command_in_place_of_controller()?;
+            return Err(again.args(std::env::args_os().skip(1)).exec().into());
+        }
         let location = self.object_store.as_deref().ok_or_else(|| {
             Error::invalid("give the controllers' --object-store or --config, or set SILT_DIR")
         })?;
@@ -103,7 +111,7 @@ fn report(context: &Context, restored: Restored) -> Result<()> {
     let Restored { snapshot, rows, has_lost_changes } = restored;
     let sequel = match has_lost_changes {
         true => "Later changes are undone: go on with \"The catalog\" in docs/runbook.md.",
-        false => "No confirmed change is lost. Start the controllers.",
+        false => "Object storage knows of no later change. Start all nodes: acceptors may.",
     };
     let json = json!({ "snapshot": describe(&snapshot), "rows": rows, "has_lost_changes": has_lost_changes });
     let taken_at = time(snapshot.taken_at());

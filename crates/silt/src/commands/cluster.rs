@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde_json::json;
-use silt_api::{CATALOG_SNAPSHOT_AGE, Client, MIGRATIONS_PENDING, TIMELINES_TO_UPLOAD};
+use silt_api::{
+    CATALOG_SNAPSHOT_AGE, Client, DELETIONS_HELD, MIGRATIONS_PENDING, TIMELINES_TO_UPLOAD,
+};
 use silt_base::{Error, NodeName, Result};
 use silt_wire::protocol::pages::SHARDS_WITHOUT_ROOM;
 
@@ -200,6 +202,13 @@ pub async fn status(context: &Context) -> Result<()> {
     }));
     text.extend(unfinished_upgrade(&nodes));
     let running = nodes.iter().filter(|node| node.state == "up");
+    let held = running.clone().filter_map(|node| node.load.get(DELETIONS_HELD)).max();
+    text.extend(held.map(|edition| {
+        format!(
+            "\nDeletions are held since an old catalog was accepted, so space is not freed. Once no \
+             newer catalog will be put back, run `silt catalog release {edition}`."
+        )
+    }));
     let age = running.filter_map(|node| node.load.get(CATALOG_SNAPSHOT_AGE)).min();
     text += &match age.map(|seconds| humantime::format_duration(Duration::from_secs(*seconds))) {
         Some(age) => format!("\nThe catalog is backed up as of {age} ago"),

@@ -81,7 +81,7 @@ pub enum Command {
     Scrub(storage::Scrub),
     /// List the branches that have lost two acceptors, or go on without those
     Rescue(rescue::Rescue),
-    /// List the snapshots of the catalog, or restore one
+    /// List the snapshots of the catalog, restore one, or release deletions afterwards
     #[command(subcommand)]
     Catalog(catalog::Command),
     /// Measure the cluster, checking every answer

@@ -31,6 +31,8 @@ pub(super) struct Survey {
     /// The page servers that did not say what they hold.
     silent_servers: BTreeSet<NodeName>,
     pub acceptors: Census,
+    /// The acceptors that only a lost catalog knew, which may have put the WAL on them.
+    not_joined: Vec<NodeName>,
     /// The acceptor whose tail a pin proves committed the furthest, and how far.
     pub proven: Option<(Lsn, Member)>,
 }
@@ -140,7 +142,9 @@ impl Rescuer {
         });
         let others = silent.iter().filter(|it| !is_member(timeline, **it)).map(|it| &it.node);
         let others = others.chain(&survey.silent_servers);
-        members.chain(others.map(|node| format!("{node} is silent and may hold more"))).collect()
+        let others = others.map(|node| format!("{node} is silent and may hold more"));
+        let not_joined = |node| format!("{node} has not joined and may hold more");
+        members.chain(others).chain(survey.not_joined.iter().map(not_joined)).collect()
     }
 
     /// A silence is accepted only from a node that is down, and that the operator has said is
@@ -161,6 +165,7 @@ impl Rescuer {
             )));
         }
         let members = silent.iter().filter(|it| is_member(timeline, **it)).map(|it| it.node);
+        let members = members.chain(survey.not_joined.iter().copied());
         let unaccounted = members.filter(|node| !switched_off.contains(node));
         let unaccounted = Vec::from_iter(unaccounted.map(|node| node.to_string())).join(",");
         if !unaccounted.is_empty() {
@@ -183,7 +188,14 @@ impl Rescuer {
 
     pub(super) async fn survey(&self, timeline: &Timeline) -> Result<Survey> {
         let (tenant, ancestry) = (timeline.tenant.id, &self.history.ancestry(timeline).await?);
-        let acceptors = self.history.search.census(timeline).await?;
+        let (search, mut not_joined) = (&self.history.search, Vec::new());
+        // Before the census, so that one which joins meanwhile is in either.
+        if timeline.is_membership_unverified() || !search.rollback_guard.was_vouched_for() {
+            not_joined = search.acceptor_names.not_joined(&self.nodes).await?;
+        }
+        let acceptors = search.census(timeline).await?;
+        let is_listed = |it: &Member, node| it.node == node && is_member(timeline, *it);
+        not_joined.retain(|node| !acceptors.silent.iter().any(|it| is_listed(it, *node)));
         let shards = Shard::all(timeline.tenant.shard_count);
         let answers = try_join_all(shards.map(|shard| {
             self.shards.ask_all(tenant, shard, move |server| async move {
@@ -211,7 +223,7 @@ impl Rescuer {
         let end = proven.map_or(known, |(end, _)| end);
         // The lost acceptors may have moved WAL to object storage that the survivor never got.
         let end = archive::reach(&self.objects, tenant, timeline.id, end).await?;
-        Ok(Survey { end, holders, silent_servers, acceptors, proven })
+        Ok(Survey { end, holders, silent_servers, acceptors, not_joined, proven })
     }
 
     /// Only committed WAL is ever pinned.

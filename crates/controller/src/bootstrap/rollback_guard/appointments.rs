@@ -24,11 +24,6 @@ impl CatalogRollbackGuard {
         Self { witnesses: Some(Arc::new(witnesses)), ..self }
     }
 
-    /// False while the catalog may lack changes that only its witnesses know of.
-    pub fn is_vouched_for(&self) -> bool {
-        self.lease.lock().is_catalog_vouched_for()
-    }
-
     /// An operator has given a majority of acceptors up, so silent witnesses are not waited for.
     pub async fn stop_waiting_for_witnesses(&self) -> Result<()> {
         Box::pin(self.dismiss_witnesses(true)).await.map(drop)
@@ -86,6 +81,8 @@ impl CatalogRollbackGuard {
         if !lease.is_held() {
             *self.witnessed_since.lock() = None;
         }
+        drop(lease);
+        self.note_vouching();
     }
 
     /// Fails with `Damaged` if witnesses know of a later catalog, and then raises `seen` to that.
@@ -125,6 +122,7 @@ impl CatalogRollbackGuard {
             Ok(()) => self.lease.lock().prove(appointment, Proof::Witnesses),
             Err(refusals) => self.check_refusals(&refusals, copied).await.and(Err(silent()))?,
         }
+        self.note_vouching();
         Ok(())
     }
 
@@ -138,6 +136,7 @@ impl CatalogRollbackGuard {
 
     async fn tend_witnesses(&self) -> Result<()> {
         let Some(witnesses) = &self.witnesses else { return Ok(()) };
+        self.forget_vouched_restore().await?;
         match self.observe().await? {
             Some(appointment) => {
                 let is_unfit = witnesses.should_be_replaced(&appointment)

@@ -11,6 +11,7 @@
 
 mod appointments;
 mod marks;
+mod vouching;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -49,6 +50,11 @@ pub struct CatalogRollbackGuard {
     /// How many raises have found no majority of them.
     unwitnessed_raises: Arc<AtomicU64>,
     lease: Arc<parking_lot::Mutex<Lease>>,
+    /// Whether the witnesses have found the catalog current since this controller opened it, or it
+    /// has had none.
+    was_vouched_for: watch::Sender<bool>,
+    /// Whether the catalog has the row [`crate::rows::UnvouchedRestore`].
+    is_restored: Arc<AtomicBool>,
     witnessed_since: Arc<parking_lot::Mutex<Option<Timestamp>>>,
     /// The newest raise that only witnesses have confirmed, and the commits that it covers.
     uncopied: watch::Sender<Option<(Raise, u64)>>,
@@ -98,6 +104,8 @@ impl CatalogRollbackGuard {
             witnesses: None,
             unwitnessed_raises: Arc::default(),
             lease: Arc::new(Lease::new(start).into()),
+            was_vouched_for: watch::Sender::default(),
+            is_restored: Arc::default(),
             witnessed_since: Arc::default(),
             uncopied: watch::Sender::default(),
             commits_confirmed: Arc::default(),
@@ -116,7 +124,9 @@ impl CatalogRollbackGuard {
     ///
     /// It does without puts, since it takes a controller to make room in a store that is full.
     pub async fn vouch(&self) -> Result<()> {
+        self.was_vouched_for.send_replace(false);
         self.accept_if_lost().await?;
+        self.look_for_restore().await?;
         self.is_start_unrecorded.store(true, Ordering::SeqCst);
         match self.cover(Need::Everything).await {
             Err(error) if error.kind() == ErrorKind::Unavailable => {

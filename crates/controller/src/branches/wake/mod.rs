@@ -21,7 +21,7 @@ use super::sanitizing::check_login;
 use super::{BranchPath, Branches, Logins, is_for_a_run};
 use crate::admission::Admitted;
 use crate::cluster::hosts::{self, PlacementHints};
-use crate::cluster::{Memberships, Nodes, Shards, placement, set_membership};
+use crate::cluster::{Memberships, Nodes, Shards, Verified, placement, set_membership};
 use crate::computes::Computes;
 use crate::history::History;
 use crate::metrics::METRICS;
@@ -95,6 +95,7 @@ impl Waker {
             let slot = Slot::empty(timeline.id, None);
             let is_for_a_run = is_for_a_run(wanted);
             let hints = PlacementHints { is_for_a_run, ..Default::default() };
+            let timeline = Verified::being_made(timeline);
             let reserved = self.record_writer(transaction, timeline, slot, hints).ok()?;
             // Beside the commit, which takes longer.
             let (nodes, host, id) = (self.nodes.clone(), reserved.compute.host, tenant.facts.id);
@@ -365,8 +366,9 @@ impl Waker {
             }
             former => slot.deposed.extend(former),
         }
-        self.history.search.check_known(&timeline).await?;
-        if timeline.membership.is_none() {
+        let is_first_writer = timeline.membership.is_none();
+        let timeline = self.history.search.verify(timeline).await?;
+        if is_first_writer {
             self.memberships.check_disks().await?;
         } else if arrival.is_some() {
             // An old catalog would have the tenant deleted, and purge these commits with it. A
@@ -381,10 +383,11 @@ impl Waker {
     fn record_writer(
         &self,
         transaction: &Transaction,
-        mut timeline: Timeline,
+        timeline: Verified,
         slot: Slot,
         hints: PlacementHints<'_>,
     ) -> Result<Reserved> {
+        let mut timeline = timeline.into_row();
         let compute = self.place(&timeline, hints)?;
         let is_first_writer = timeline.membership.is_none();
         if is_first_writer {

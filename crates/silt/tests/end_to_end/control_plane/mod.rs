@@ -16,6 +16,7 @@ mod old_catalog;
 mod quotas;
 mod replicas;
 mod restarts;
+mod restored_catalog;
 mod retention;
 mod round_trips;
 mod single_failures;

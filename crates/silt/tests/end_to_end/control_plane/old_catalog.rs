@@ -18,7 +18,7 @@ const LATER: [&str; 3] = ["acceptor-4", "acceptor-5", "acceptor-6"];
 
 impl Shop {
     /// The backup has step 1 on `main`, and a branch `fork` that has had no writer.
-    async fn with_backup() -> Self {
+    pub(super) async fn with_backup() -> Self {
         let builder = Cluster::builder().embedded().setting("SILT_LOG_UPLOAD_AGE", "1h");
         let shop = Self::start_with(builder, CreateTenant::named("shop")).await;
         shop.write("main", 1).await;
@@ -28,7 +28,7 @@ impl Shop {
         shop
     }
 
-    async fn back_up(&self) {
+    pub(super) async fn back_up(&self) {
         let dir = self.cluster.dir_of(CONTROLLER);
         self.cluster.kill_node(CONTROLLER).await;
         fs::copy(dir.join("catalog.redb"), self.cluster.dir().join("backup")).unwrap();
@@ -37,7 +37,7 @@ impl Shop {
 
     /// Follows the runbook, and leaves the acceptors to the caller. If the copy is to pass for
     /// current, object storage and the witnesses forget the editions.
-    async fn restore_catalog(&self, is_noticed: bool, acceptors: &[&str]) {
+    pub(super) async fn restore_catalog(&self, is_noticed: bool, acceptors: &[&str]) {
         let (cluster, catalog) =
             (&self.cluster, self.cluster.dir_of(CONTROLLER).join("catalog.redb"));
         cluster.silt("down").await;

@@ -42,7 +42,7 @@ impl Shop {
         self.cluster.dir_of(acceptor).join("journal/catalog-mark").exists()
     }
 
-    async fn until_witnessed_by(&self, acceptors: &[&str]) {
+    pub(super) async fn until_witnessed_by(&self, acceptors: &[&str]) {
         until("they are witnesses", async || {
             self.api.create_token(&Default::default()).await.unwrap();
             acceptors.iter().all(|it| self.has_mark(it))

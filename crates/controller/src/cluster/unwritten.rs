@@ -1,0 +1,85 @@
+//! The proof that a timeline whose row has no members was never written.
+//!
+//! An old copy of the catalog has such a row for every timeline that was first written later. Logs
+//! come only from [`WalSearch::log`], and writers need a [`Verified`] row, so no head, seal or first
+//! members can go without the proof.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use silt_base::{Error, Generation, Result};
+use silt_consensus::Goal;
+use silt_log_client::Log;
+use tokio::time::timeout;
+
+use super::WalSearch;
+use crate::rows::{Row, Timeline};
+
+/// A deletion must work without object storage, so a seal waits no longer for it.
+const SEAL_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A row that may be believed about where the timeline's WAL is, or that it has none.
+pub struct Verified(Timeline);
+
+impl Verified {
+    /// For a timeline whose transaction has not committed yet, so that no other catalog has it.
+    pub fn being_made(timeline: Timeline) -> Self {
+        Self(timeline)
+    }
+
+    pub fn into_row(self) -> Timeline {
+        self.0
+    }
+}
+
+impl WalSearch {
+    /// Without members, it has an end only once the timeline is shown to be unwritten.
+    pub fn log(self: &Arc<Self>, timeline: &Timeline) -> Log {
+        let log = self.unchecked_log(timeline);
+        if timeline.membership.is_some() {
+            return log;
+        }
+        let subject = Arc::new((self.clone(), timeline.clone()));
+        log.with_emptiness_check(Arc::new(move |goal| {
+            let subject = subject.clone();
+            async move { subject.0.check_unwritten(&subject.1, goal).await }.boxed()
+        }))
+    }
+
+    pub async fn verify(&self, timeline: Timeline) -> Result<Verified> {
+        if timeline.membership.is_none() {
+            Box::pin(self.check_unwritten(&timeline, Goal::Head)).await?;
+        }
+        timeline.check_membership_verified().map(|()| Verified(timeline))
+    }
+
+    /// If an old copy of the catalog has passed for current, this puts the row in doubt.
+    async fn check_unwritten(&self, timeline: &Timeline, goal: Goal) -> Result<()> {
+        let written = || Err(Error::unavailable("the branch may have had a writer meanwhile"));
+        if !self.rollback_guard.was_vouched_for() {
+            self.rollback_guard.check_vouched_for().await?;
+            // The wait also ends if another controller accepts a loss, and doubts every row.
+            if self.rows.get(&timeline.key()).await?.is_some_and(|now| now.membership.is_some()) {
+                return written();
+            }
+        }
+        // Witnesses that have confirmed every change since it was made would have refused the copy.
+        let since = self.rollback_guard.witnessed_since();
+        if since.zip(timeline.created_at).is_some_and(|(since, made)| since < made) {
+            return Ok(());
+        }
+        // Earlier ones may have been given up.
+        let look = self.first_members(timeline.reference());
+        let first = match goal {
+            Goal::Head => look.await?,
+            Goal::Seal => timeout(SEAL_PATIENCE, look).await.ok().and_then(Result::ok).flatten(),
+            // Nothing is built on the end that they find.
+            _ => None,
+        };
+        if first.is_none() {
+            return Ok(());
+        }
+        self.store(timeline, first, Some(Generation(0))).await.and(written())
+    }
+}

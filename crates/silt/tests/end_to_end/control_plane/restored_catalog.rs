@@ -1,0 +1,194 @@
+//! A restored catalog deletes nothing, and takes no branch for unwritten, before it has proof.
+
+use std::fs;
+use std::time::Duration;
+
+use silt_api::{At, CreateBranch, CreateTenant, CreateToken, Timestamp, UpdateTenant};
+use silt_base::ErrorKind::{Conflict, Unavailable};
+use silt_testkit::{Cluster, until};
+
+use super::{Shop, assert_fails};
+
+const CONTROLLER: &str = "controller-1";
+const FIRST: [&str; 3] = ["acceptor-1", "acceptor-2", "acceptor-3"];
+const LATER: [&str; 3] = ["acceptor-4", "acceptor-5", "acceptor-6"];
+
+impl Shop {
+    async fn with_witnessed_snapshots() -> Self {
+        let builder =
+            Cluster::builder().embedded().setting("SILT_CATALOG_SNAPSHOT_INTERVAL", "500ms");
+        let shop = Self::start_with(builder, CreateTenant::named("shop")).await;
+        shop.write("main", 1).await;
+        shop.until_witnessed_by(&FIRST).await;
+        shop
+    }
+
+    async fn stop_with_changes_that_only_witnesses_know(&self) {
+        self.cluster.kill_node(CONTROLLER).await;
+        self.cluster.silt("down").await;
+        for folder in ["objects/catalog-editions", "objects/first-members"] {
+            fs::remove_dir_all(self.cluster.dir().join(folder)).unwrap();
+        }
+    }
+
+    /// Does `later` after a snapshot, and restores that as if object storage had missed the rest.
+    /// Only the controller runs afterwards.
+    async fn restore_without(&self, later: impl AsyncFnOnce()) {
+        let (cluster, objects) = (&self.cluster, self.cluster.dir().join("objects"));
+        let newest = async || cluster.json("catalog snapshots").await[0].clone();
+        // The snapshot under way may have begun too early.
+        for _ in 0..2 {
+            let edition = newest().await["edition"].as_u64();
+            self.api.create_token(&Default::default()).await.unwrap();
+            until("one is taken", async || newest().await["edition"].as_u64() > edition).await;
+        }
+        let name = newest().await["name"].as_str().unwrap().to_owned();
+        let mut stored = silt_testkit::files_under(&objects.join("catalog-snapshots")).into_iter();
+        let path = stored.find(|it| it.to_string_lossy().ends_with(&name)).unwrap();
+        let snapshot = fs::read(&path).unwrap();
+        later().await;
+
+        self.stop_with_changes_that_only_witnesses_know().await;
+        fs::remove_file(cluster.dir_of(CONTROLLER).join("catalog.redb")).unwrap();
+        fs::write(path, snapshot).unwrap();
+        cluster.silt(&format!("catalog restore --snapshot {name}")).await;
+        cluster.start_node(CONTROLLER).await;
+    }
+
+    /// Starts the witnesses, and accepts the loss that they reveal.
+    async fn accept_what_the_witnesses_reveal(&self) {
+        let cluster = &self.cluster;
+        for acceptor in FIRST {
+            cluster.try_silt(&format!("node start {acceptor}")).await;
+        }
+        until("it is accepted", async || {
+            let log = cluster.log_of(CONTROLLER);
+            let Some((_, named)) = log.rsplit_once("--lost-catalog-edition ") else { return false };
+            let mut start = cluster.command("node start controller-1");
+            start.env("SILT_LOST_CATALOG_EDITION", named.split_whitespace().next().unwrap());
+            silt_testkit::run(&mut start).await;
+            cluster.log_of(CONTROLLER).contains("going on with an old catalog")
+        })
+        .await;
+        cluster.silt("up --detach").await;
+    }
+}
+
+#[tokio::test]
+async fn a_branch_gets_no_head_seal_or_acceptors_before_the_witnesses_have_answered() {
+    let shop = Shop::with_witnessed_snapshots().await;
+    for fork in ["read", "deleted"] {
+        shop.fork(fork, "main", None).await.unwrap();
+    }
+    for verb in ["protect", "unprotect"] {
+        shop.cluster.silt(&format!("branch {verb} shop/deleted")).await;
+    }
+    // After `silt catalog restore`, no token would get as far as these checks.
+    shop.copy_catalog("catalog.redb", "old").await;
+    shop.cluster.start_node(CONTROLLER).await;
+    let written = shop.write("read", 2).await;
+    shop.write("deleted", 2).await;
+    shop.stop_with_changes_that_only_witnesses_know().await;
+    let dir = shop.cluster.dir_of(CONTROLLER);
+    fs::copy(dir.join("old"), dir.join("catalog.redb")).unwrap();
+    shop.cluster.start_node(CONTROLLER).await;
+
+    let (api, silent) = (shop.api.retrying_for(Duration::ZERO), "may be an old copy");
+    assert_fails(api.lsn("shop", "read").await, Unavailable, silent);
+    assert_fails(api.start_compute("shop", "read", Default::default()).await, Unavailable, silent);
+    for at in [None, Some(At::Time(Timestamp::now())), Some(At::Position(written))] {
+        let fork = CreateBranch { at, ..CreateBranch::fork("child", "read") };
+        assert_fails(api.create_branch("shop", &fork).await, Unavailable, silent);
+    }
+    assert_fails(api.remove_branch("shop", "deleted", false).await, Unavailable, silent);
+
+    shop.accept_what_the_witnesses_reveal().await;
+    shop.api.undelete_branch("shop", "deleted", &Default::default()).await.unwrap();
+    for branch in ["read", "deleted"] {
+        assert_eq!(shop.steps(branch).await, "1,2");
+    }
+}
+
+#[tokio::test]
+async fn no_revoked_token_gets_a_url_before_the_witnesses_have_answered() {
+    let shop = Shop::with_witnessed_snapshots().await;
+    let mut tokens = Vec::new();
+    for tenant in [Some("shop".into()), None] {
+        let wanted = CreateToken { tenant, ..Default::default() };
+        tokens.push(shop.api.create_token(&wanted).await.unwrap());
+    }
+    shop.restore_without(async || {
+        for token in &tokens {
+            shop.cluster.silt(&format!("token revoke {}", token.id)).await;
+        }
+    })
+    .await;
+
+    for token in tokens {
+        let mut options = silt_api::ClientOptions::new(&shop.cluster.api_url().await);
+        options.token = token.secret;
+        options.ca_file = Some(shop.cluster.dir().join("secrets/authority.pem"));
+        let api = silt_api::Client::new(options).unwrap().retrying_for(Duration::ZERO);
+        let url = api.url("shop", "main", Default::default()).await;
+        assert_fails(url, Unavailable, "may be an old copy");
+    }
+    shop.api.nodes().await.expect("an operator sees whom to start");
+}
+
+#[tokio::test]
+async fn a_rescue_needs_consent_for_each_acceptor_that_only_the_lost_catalog_knew() {
+    let shop = Shop::with_backup().await;
+    let (cluster, objects) = (&shop.cluster, shop.cluster.dir().join("objects"));
+    cluster.silt("up --detach --acceptors 6").await;
+    for acceptor in FIRST {
+        cluster.silt(&format!("node drain {acceptor}")).await;
+    }
+    shop.write("fork", 2).await;
+    let is_named = |node| objects.join("acceptor-names").join(node).exists();
+    until("their names are stored", async || LATER.into_iter().all(is_named)).await;
+    cluster.kill_node(CONTROLLER).await;
+    fs::remove_dir_all(objects.join("first-members")).unwrap();
+    shop.restore_catalog(true, &FIRST).await;
+
+    let listed = cluster.silt("rescue shop/fork").await;
+    assert!(LATER.iter().all(|it| listed.contains(&format!("{it} has not joined"))), "{listed}");
+    let rescue = "rescue shop/fork --accept-loss --switched-off acceptor-4,acceptor-5";
+    let refusal = cluster.try_silt(rescue).await.failure();
+    assert!(refusal.contains("acceptor-6"), "{refusal}");
+    cluster.silt(&format!("{rescue},acceptor-6")).await;
+    assert_eq!(shop.steps("fork").await, "1");
+}
+
+#[tokio::test]
+async fn an_accepted_catalog_keeps_what_a_newer_one_needs_until_it_is_released() {
+    let shop = Shop::with_backup().await;
+    let (cluster, api) = (&shop.cluster, &shop.api);
+    let no_history = UpdateTenant { history_seconds: Some(0), ..Default::default() };
+    api.update_tenant("shop", &no_history).await.unwrap();
+    shop.copy_catalog("catalog.redb", "old").await;
+    cluster.start_node(CONTROLLER).await;
+    shop.write("main", 2).await;
+    shop.fork("later", "main", None).await.unwrap();
+    shop.write("main", 3).await;
+    shop.cool(&["main"]).await;
+    shop.copy_catalog("catalog.redb", "newer").await;
+    let accept = async |backup| {
+        shop.copy_catalog(backup, "catalog.redb").await;
+        let (lost, mut start) =
+            (shop.expect_refusal().await, cluster.command("node start controller-1"));
+        silt_testkit::run(start.env("SILT_LOST_CATALOG_EDITION", &lost)).await.success();
+        format!("catalog release {lost}")
+    };
+
+    let outdated = accept("old").await;
+    let held = api.cleanup("shop", "main").await;
+    let release = accept("newer").await;
+    assert_eq!(shop.steps("later").await, "1,2");
+    assert_fails(held, Conflict, &outdated);
+
+    until("the status tells", async || cluster.silt("status").await.contains(&release)).await;
+    assert!(cluster.try_silt(&outdated).await.failure().contains("another loss"));
+    cluster.silt(&release).await;
+    api.cleanup("shop", "main").await.unwrap();
+    until("it is over", async || !cluster.silt("status").await.contains(&release)).await;
+}
