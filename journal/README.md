@@ -54,6 +54,7 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 - [A sandbox for a tenant with a shell](sandbox.md): seccomp for the network, no `/proc`, and what a start costs.
 - [A preloaded library](preloaded-library.md): in place of FUSE, and how a missed call fails.
 - [Eviction by comparison](eviction-by-comparison.md): transactions of any size, with a patch for what the WAL lacks.
+- [Unlogged indexes of 0.2](unlogged-indexes-of-0.2.md): a repair that costs other branches no read, and that a host of 0.2 cannot skip.
 - [Lossless patches](lossless-patches.md): what an eviction may leave out, and the proof that each omission needs.
 - [The write is the commit](write-is-the-commit.md): why not synchronous replication.
 - [Cold reads](cold-reads.md): checking the host's copies of pages in bulk, and reading around misses.

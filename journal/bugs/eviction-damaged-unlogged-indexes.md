@@ -7,6 +7,7 @@ gave 407 of 500 rows. A GIN index missed 115 rows and gave 115 wrong ones, and a
 metapages and posting lists lie there too. For a logged index storage had the bit anyway. For an unlogged one it had only the page of the last stop.
 
 **Fix.** [Patches lose nothing by default](../lossless-patches.md). No bit of an unlogged index's page is omitted.
+What 0.2 has saved is [checked or rebuilt](../unlogged-indexes-of-0.2.md).
 
 **Cost.** Two bits of patch for each entry of an index page that has dead marks.
 

@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::identity::HostIdentity;
-use crate::legacy::brin_repair::Repair;
+use crate::legacy::{Repair, STOPS_OF_0_2};
 use crate::metrics::METRICS;
 use crate::options::Options;
 use crate::postmaster::{Endpoints, LogTail, Postmaster, Roles, Spares, Statistics};
@@ -64,7 +64,7 @@ struct Origin {
     storage: Arc<Storage>,
     snapshot: Snapshot,
     boot: Boot,
-    needs_repair: bool,
+    has_stale_brin: bool,
 }
 
 impl Origin {
@@ -100,13 +100,13 @@ impl Origin {
         let access = if role.writer().is_some() { Access::Write } else { Access::Read };
         let boot = snapshot.boot(access, SystemTime::now());
         storage.hides_brin_summaries = !is_repaired && role.writer().is_none();
-        let needs_repair = !is_repaired && role.writer().is_some();
+        let has_stale_brin = !is_repaired && role.writer().is_some();
         Ok(Self {
             role,
             storage: Arc::new(storage),
             snapshot: snapshot.for_listings(),
             boot,
-            needs_repair,
+            has_stale_brin,
         })
     }
 
@@ -140,6 +140,7 @@ pub struct Compute {
     pub roles: Roles,
     /// How its [`Repair`] ended, if it needs one. No client is admitted before this is set.
     pub repaired: SetOnce<Result<()>>,
+    has_stale_brin: bool,
     postmaster: Arc<Postmaster>,
     requests: Arc<Requests>,
     allotment: Mutex<Allotment>,
@@ -179,13 +180,14 @@ impl Compute {
     async fn launch(
         spec: &ComputeSpec,
         host: &HostServices,
-        Origin { role, storage, snapshot, boot, needs_repair }: Origin,
+        Origin { role, storage, snapshot, boot, has_stale_brin }: Origin,
         (postmaster, endpoints): (Postmaster, Endpoints),
         closing: Termination,
     ) -> Result<Self> {
         let (postmaster, tenant) = (Arc::new(postmaster), spec.lineage.tenant);
         let termination = &postmaster.termination;
         let wal = Arc::new(Wal::new(&boot, role, postmaster.control.clone(), termination.clone()));
+        let needs_repair = has_stale_brin || snapshot.doubted_epoch().is_some();
         let requests = Arc::new(Requests::new(
             storage.clone(),
             wal.clone(),
@@ -208,6 +210,7 @@ impl Compute {
             allotment: Mutex::new(host.scratch_disk.allot(tenant, termination.clone())),
             roles: Roles::default(),
             repaired: SetOnce::new_with((!needs_repair).then_some(Ok(()))),
+            has_stale_brin,
             storage,
             wal,
             postmaster,
@@ -376,8 +379,11 @@ impl Compute {
     /// `None` for a read-only compute.
     fn clean_stop(&self) -> Option<CleanStop<'_>> {
         let Self { label, wal, storage, sessions, requests, postmaster, .. } = self;
+        let is_sound = requests.snapshot.doubted_epoch().is_none()
+            || self.repaired.get().is_some_and(Result::is_ok);
         Some(CleanStop {
             writer: wal.writer()?,
+            are_indexes_sound: is_sound && !planted::is_on(STOPS_OF_0_2),
             label,
             wal,
             storage,
@@ -422,7 +428,9 @@ impl Compute {
 
     async fn repair(self: Arc<Self>) {
         let repair = Repair { name: &self.label, storage: &self.storage, sessions: &self.sessions };
-        self.repaired.set(repair.run().await).ok();
+        let scratch_pages = self.postmaster.control.scratch_limit.load(Relaxed);
+        let repairs = repair.run(self.has_stale_brin, &self.requests.snapshot, scratch_pages);
+        self.repaired.set(repairs.await).ok();
     }
 
     async fn close_when_idle(self: Arc<Self>) {

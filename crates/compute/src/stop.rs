@@ -42,6 +42,8 @@ pub struct CleanStop<'a> {
     pub storage: &'a Storage,
     pub requests: &'a Requests,
     pub postmaster: &'a Arc<Postmaster>,
+    /// Whether no unlogged index still awaits its [`crate::legacy::Repair`].
+    pub are_indexes_sound: bool,
 }
 
 impl CleanStop<'_> {
@@ -109,7 +111,7 @@ impl CleanStop<'_> {
             self.append(log.take_run()).await?;
             list = next().await?;
         }
-        self.append(log.finish()).await
+        self.append(log.finish(self.are_indexes_sound)).await
     }
 
     /// Each key is read before its one record is made, so it does not matter if the floor rises.

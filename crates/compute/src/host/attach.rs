@@ -146,7 +146,7 @@ async fn check_repair(compute: &Compute, is_tenants: bool) -> Result<()> {
     match ended.await.map_err(over)? {
         Ok(Err(error)) if is_tenants => Err(error.clone()),
         Ok(_) => Ok(()),
-        Err(_) => Err(Error::busy("its BRIN indexes are being repaired, once: retry later")),
+        Err(_) => Err(Error::busy("its indexes are being repaired, once: retry later")),
     }
 }
 

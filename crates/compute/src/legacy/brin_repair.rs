@@ -4,23 +4,12 @@
 //! before its first client, which no query then uses. It rebuilds those that are quick to rebuild, and
 //! empties the rest, since `pg_dump` leaves out what is invalid. See [`stale_brin`].
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use silt_base::{Context, Error, Result};
-use silt_postgres::image::{CLOSE_DATABASES, OPEN_DATABASES};
+use silt_base::{Error, Result};
 use silt_postgres::legacy::stale_brin;
-use tokio::time::timeout;
-use tokio_postgres::Row;
-use tokio_postgres::types::FromSql;
 
-use crate::postmaster::{AdminSession, failed};
-use crate::session::Sessions;
-use crate::storage::Storage;
+use super::repair::{LOCK_TIMEOUT, Repair, about, column, in_database, query};
+use crate::postmaster::AdminSession;
 
-/// A connection limit of -2 marks a database that is half dropped.
-const NAMES: &str = "select namesend(datname) from pg_database \
-    where oid = any('{$1}') and datconnlimit <> -2 order by oid";
 /// Returns each index, and whether it can be rebuilt without running any of the tenant's code.
 ///
 /// An index is spared only if both its OID and its transaction are later than its database's. Either
@@ -55,42 +44,16 @@ const EMPTY: &str = "do $$ declare stale oid = '$1'; blank oid; begin \
         from pg_class other where (pg_class.oid, other.oid) in ((stale, blank), (blank, stale)); \
     drop schema silt_repair cascade; \
     update pg_index set indisvalid = true where indexrelid = stale; end $$";
-/// Autovacuum gives way after a second. Any other holder is a prepared transaction, which will not.
-const LOCK_TIMEOUT: &str = "set lock_timeout = '3s'";
 
 /// How much of its tables a compute reads for rebuilding while clients wait.
 const REBUILT_BYTES_MAX: u64 = 128 << 20;
-/// A prepared transaction can also hold up the login to a database, where no `lock_timeout` applies.
-const LOGIN_TIMEOUT: Duration = Duration::from_secs(60);
-
-pub struct Repair<'a> {
-    /// The compute's, for the log.
-    pub name: &'a str,
-    pub storage: &'a Storage,
-    pub sessions: &'a Arc<Sessions>,
-}
-
 impl Repair<'_> {
-    /// Safe to cut short and repeat. The error is for clients.
-    pub async fn run(&self) -> Result<()> {
-        self.try_run().await.map_err(|error| {
-            tracing::warn!(compute = self.name, %error, "cannot repair its BRIN indexes");
-            Error::conflict(format_args!(
-                "BRIN indexes that Silt 0.1 copied may miss rows, and cannot be set aside ({error}): \
-                 have an operator remove the cause with `silt url --admin`, and retry"
-            ))
-        })
-    }
-
-    async fn try_run(&self) -> Result<()> {
+    pub(super) async fn brin_indexes(&self) -> Result<()> {
         let image_lsn = self.storage.client.lineage().image_lsn();
         let find = |floor| stale_brin::suspects(self.storage, floor, image_lsn);
         let suspects = self.storage.at_floor(find).await?;
         if !suspects.is_empty() {
-            self.execute(&[CLOSE_DATABASES, OPEN_DATABASES].concat()).await?;
-            let repaired = self.repair_databases(&suspects).await;
-            self.execute(CLOSE_DATABASES).await?;
-            repaired?;
+            self.with_open_databases(self.brin_indexes_in_all(&suspects)).await?;
         }
         // The indexes are safe without it. It only saves the next compute the same work.
         if let Err(error) = self.execute(stale_brin::ADD_LABEL).await {
@@ -99,19 +62,15 @@ impl Repair<'_> {
         Ok(())
     }
 
-    async fn repair_databases(&self, databases: &[u32]) -> Result<()> {
+    async fn brin_indexes_in_all(&self, databases: &[u32]) -> Result<()> {
         let mut budget = REBUILT_BYTES_MAX;
-        let oids = Vec::from_iter(databases.iter().map(u32::to_string)).join(",");
-        let names = query(&self.session(None).await?, &about(NAMES, oids)).await?;
-        for row in names {
-            let name = column(&row, 0)?;
-            let repaired = self.repair_database(name, &mut budget).await;
-            repaired.context(format_args!("database {:?}", String::from_utf8_lossy(name)))?;
+        for name in self.names(databases).await? {
+            in_database(&name, self.brin_indexes_in(&name, &mut budget).await)?;
         }
         Ok(())
     }
 
-    async fn repair_database(&self, database: &[u8], budget: &mut u64) -> Result<()> {
+    async fn brin_indexes_in(&self, database: &[u8], budget: &mut u64) -> Result<()> {
         let session = self.session(Some(database)).await?;
         query(&session, LOCK_TIMEOUT).await?;
         for row in query(&session, INVALIDATE).await? {
@@ -129,22 +88,6 @@ impl Repair<'_> {
         }
         Ok(())
     }
-
-    async fn execute(&self, script: &str) -> Result<()> {
-        let script = format!("{LOCK_TIMEOUT}; {script}");
-        self.session(None).await?.client.batch_execute(&script).await.map_err(failed)
-    }
-
-    /// In `database`, or else in any.
-    async fn session(&self, database: Option<&[u8]>) -> Result<AdminSession> {
-        let open = async {
-            match database {
-                Some(name) => AdminSession::enter(name, self.sessions.connect_host()?).await,
-                None => AdminSession::open(|| self.sessions.connect_host()).await,
-            }
-        };
-        timeout(LOGIN_TIMEOUT, open).await.map_err(|_| Error::unavailable("it is locked"))?
-    }
 }
 
 async fn rebuild(session: &AdminSession, index: u32, budget: &mut u64) -> Result<()> {
@@ -153,17 +96,4 @@ async fn rebuild(session: &AdminSession, index: u32, budget: &mut u64) -> Result
         *budget = left.ok_or_else(|| Error::busy("its table would keep clients waiting"))?;
     }
     query(session, &about(REBUILD, index)).await.map(drop)
-}
-
-/// `statement`, with OIDs in place of `$1`.
-fn about(statement: &str, oids: impl ToString) -> String {
-    statement.replace("$1", &oids.to_string())
-}
-
-async fn query(session: &AdminSession, statement: &str) -> Result<Vec<Row>> {
-    session.client.query_typed(statement, &[]).await.map_err(failed)
-}
-
-fn column<'a, T: FromSql<'a>>(row: &'a Row, number: usize) -> Result<T> {
-    row.try_get(number).map_err(failed)
 }

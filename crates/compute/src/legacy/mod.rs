@@ -1,3 +1,8 @@
 //! What only states that earlier releases wrote need. A fork of the past brings those back.
 
-pub mod brin_repair;
+mod brin_repair;
+mod repair;
+mod unlogged_repair;
+
+pub use self::repair::Repair;
+pub use self::unlogged_repair::STOPS_OF_0_2;

@@ -7,6 +7,7 @@ use bytes::{Bytes, BytesMut};
 use silt_base::{Error, Lsn, Result};
 
 use super::{Access, Listing, PagedFile, SmallFile, Snapshot};
+use crate::legacy::unlogged_indexes::{self, Suspects};
 use crate::page::PAGE_BYTES;
 use crate::{Sequences, Store};
 
@@ -28,6 +29,8 @@ pub struct Export {
     time: u64,
     length: u64,
     sequences: Sequences,
+    /// No compute has rebuilt these, so they leave as invalid.
+    suspects: Vec<Suspects>,
     /// `pg_control` is last, so that Postgres does not start from half an archive.
     parts: VecDeque<Part>,
 }
@@ -54,8 +57,13 @@ impl Export {
         let boot = snapshot.boot(Access::Write, now);
         let time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
         let sequences = Sequences::new(image_lsn);
+        let suspects = match snapshot.doubted_epoch() {
+            Some(epoch) => unlogged_indexes::suspects(store, at, epoch).await?,
+            None => Vec::new(),
+        };
         let (settings, parts) = (snapshot.implied_settings().into_iter(), VecDeque::new());
-        let mut export = Self { snapshot, position: at, time, length: 0, sequences, parts };
+        let mut export =
+            Self { snapshot, position: at, time, length: 0, sequences, suspects, parts };
 
         for directory in &boot.directories {
             export.push(header(directory, None, time)?);
@@ -160,7 +168,7 @@ impl Export {
         let mut pages = store.get_many(&keys, self.position).await?;
         self.sequences.skip_unlogged_values(store, self.position, &keys, &mut pages).await?;
         let mut chunk = BytesMut::zeroed((end - start) as usize);
-        for (target, page) in chunk.chunks_mut(PAGE_BYTES).zip(pages) {
+        for ((target, page), key) in chunk.chunks_mut(PAGE_BYTES).zip(pages).zip(keys) {
             match page {
                 Some(page) if page.len() == PAGE_BYTES => target.copy_from_slice(&page),
                 Some(_) => {
@@ -168,6 +176,7 @@ impl Export {
                 }
                 None => {}
             }
+            self.suspects.iter().try_for_each(|it| it.invalidate_in(key, target))?;
         }
         Ok(chunk.freeze())
     }

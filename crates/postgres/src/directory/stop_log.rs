@@ -36,6 +36,12 @@ impl Snapshot {
         self.unlogged_epoch.is_some()
     }
 
+    /// The epoch of those relations, unless their stop vouches for their indexes. It takes no read.
+    pub fn doubted_epoch(&self) -> Option<Lsn> {
+        self.unlogged_epoch
+            .filter(|&epoch| !is_vouching(self.control.version, self.last_record, epoch))
+    }
+
     /// For the compute that started from this snapshot, and whose WAL ends at `shutdown`.
     pub fn stop_log(&self, shutdown: Boundary) -> StopLog {
         StopLog {
@@ -90,9 +96,11 @@ impl StopLog {
     }
 
     /// The last records. Call it only once every change has been named.
-    pub fn finish(mut self) -> Bytes {
+    pub fn finish(mut self, are_indexes_sound: bool) -> Bytes {
         self.end_relation();
-        if self.has_unlogged {
+        if self.has_unlogged && are_indexes_sound {
+            self.lay_out(&StopRecord::encode_vouching_marker(self.epoch, self.boundary.last_start));
+        } else if self.has_unlogged {
             self.push(&StopRecord::Marker { epoch: self.epoch });
         }
         self.take_run()
@@ -114,11 +122,51 @@ impl StopLog {
     }
 
     fn push(&mut self, record: &StopRecord) {
-        let Boundary { last_start, end } = self.boundary;
-        let log =
-            layout::lay_out(self.version, &record.encode(last_start), end, self.system_identifier);
+        self.lay_out(&record.encode(self.boundary.last_start));
+    }
+
+    fn lay_out(&mut self, record: &[u8]) {
+        let end = self.boundary.end;
+        let log = layout::lay_out(self.version, record, end, self.system_identifier);
         self.boundary =
             Boundary { last_start: layout::skip_header(end), end: end + log.len() as u64 };
         self.run.extend(log);
+    }
+}
+
+fn is_vouching(version: PostgresVersion, marker: Boundary, epoch: Lsn) -> bool {
+    let record = StopRecord::encode_vouching_marker(epoch, Lsn::ZERO);
+    let length = layout::lay_out(version, &record, marker.last_start, 0).len();
+    marker.end == marker.last_start + length as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_markers_length_tells_whether_it_vouches_wherever_it_lies() {
+        let (version, epoch) = (PostgresVersion::V15, Lsn(layout::SEGMENT_BYTES));
+        let segment = 3 * layout::SEGMENT_BYTES;
+        for end in (segment - 200..segment + 9000).step_by(8).map(Lsn) {
+            let page = Lsn(end.0 - end.0 % layout::LOG_PAGE_BYTES);
+            if end > page && end < layout::skip_header(page) {
+                continue;
+            }
+            for is_sound in [false, true] {
+                let log = StopLog {
+                    version,
+                    system_identifier: 7,
+                    epoch,
+                    has_unlogged: true,
+                    boundary: Boundary { last_start: epoch, end },
+                    run: Vec::new(),
+                    relation: None,
+                };
+                let length = log.finish(is_sound).len() as u64;
+                let marker = Boundary { last_start: layout::skip_header(end), end: end + length };
+                assert_eq!(is_vouching(version, marker, epoch), is_sound, "after {end}");
+            }
+        }
     }
 }

@@ -5,6 +5,7 @@ mod clock_steps;
 pub(crate) mod short_items;
 pub mod stale_brin;
 mod times;
+pub mod unlogged_indexes;
 
 pub use self::clock_error::ClockError;
 pub(crate) use self::clock_steps::ClockSteps;

@@ -9,7 +9,7 @@
 //! edits depend on what the page holds also define edits of their own.
 
 pub(crate) mod brin;
-mod btree;
+pub(crate) mod btree;
 mod delta;
 mod edit;
 mod generic;

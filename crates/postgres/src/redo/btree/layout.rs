@@ -33,6 +33,11 @@ const META_LOGGED_AT: usize = HEADER_BYTES + 4;
 const META_LOGGED_BYTES: usize = 24;
 /// Where searches begin: `btm_fastroot`.
 pub const META_FAST_ROOT: Field<u32> = Field::at(HEADER_BYTES + 16);
+/// `btm_root` and `btm_fastroot`, each with its level.
+pub const META_ROOTS: [(Field<u32>, Field<u32>); 2] = [
+    (Field::at(HEADER_BYTES + 8), Field::at(HEADER_BYTES + 12)),
+    (META_FAST_ROOT, Field::at(HEADER_BYTES + 20)),
+];
 const META_OBSOLETE_ROW_COUNT: Field<f64> = Field::at(HEADER_BYTES + 32);
 const META_MAY_DEDUPLICATE: Field<u8> = Field::at(HEADER_BYTES + 40);
 const META_END: usize = HEADER_BYTES + 48;
@@ -48,7 +53,7 @@ pub struct Place {
 
 impl Place {
     /// Makes an empty page here.
-    pub fn initialize(self, delta: &mut Delta, flags: u16) -> Result<()> {
+    pub(super) fn initialize(self, delta: &mut Delta, flags: u16) -> Result<()> {
         delta.push(Edit::Initialize { special_bytes: SPECIAL_BYTES })?;
         delta.set(LEFT, self.left)?;
         delta.set(RIGHT, self.right)?;
@@ -61,12 +66,17 @@ pub fn level_flag(level: u32) -> u16 {
     if level == 0 { LEAF } else { 0 }
 }
 
+/// Whether it is the leftmost page of `level`.
+pub fn begins_level(page: &Page, level: u32) -> bool {
+    (page.get(LEFT), page.get(LEVEL), page.get(FLAGS) & DELETED) == (NO_SIBLING, level, 0)
+}
+
 /// Every page but the last of its level begins with an upper bound for its keys.
 pub fn first_data_slot(page: &Page) -> u16 {
     if page.get(RIGHT) == NO_SIBLING { 1 } else { 2 }
 }
 
-pub fn build_meta(delta: &mut Delta, mut data: Reader) -> Result<()> {
+pub(super) fn build_meta(delta: &mut Delta, mut data: Reader) -> Result<()> {
     delta.push(Edit::Initialize { special_bytes: SPECIAL_BYTES })?;
     delta.set(FLAGS, META)?;
     delta.set(META_MAGIC, BTREE_MAGIC)?;

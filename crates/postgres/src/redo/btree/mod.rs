@@ -3,7 +3,7 @@
 mod deletion;
 mod edit;
 mod insertion;
-mod layout;
+pub(crate) mod layout;
 mod leaf;
 mod posting;
 mod search;

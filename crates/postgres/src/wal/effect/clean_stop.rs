@@ -62,4 +62,14 @@ impl StopRecord {
         let main = postcard::to_stdvec(self).expect("plain data can be encoded");
         record::plain(Manager::Xlog, xlog::CLEAN_STOP, last_start, &main)
     }
+
+    /// A [`Self::Marker`] which also says that no saved index is in doubt: see
+    /// [`crate::legacy::unlogged_indexes`]. Silt 0.2 passes over the word at its end and never writes
+    /// it, but does store the length of a last record. So that length is part of the format.
+    pub fn encode_vouching_marker(epoch: Lsn, last_start: Lsn) -> Vec<u8> {
+        const WORD: [u8; 8] = *b"lossless";
+        let main = postcard::to_stdvec(&(Self::Marker { epoch }, WORD));
+        let main = main.expect("plain data can be encoded");
+        record::plain(Manager::Xlog, xlog::CLEAN_STOP, last_start, &main)
+    }
 }

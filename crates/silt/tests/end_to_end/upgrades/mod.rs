@@ -4,3 +4,4 @@ mod old_data;
 mod old_wal;
 mod release;
 mod time_to_live;
+mod unlogged_indexes;

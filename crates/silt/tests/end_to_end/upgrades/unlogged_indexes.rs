@@ -1,0 +1,102 @@
+//! No query uses an unlogged index that Silt 0.2 saved, until it is rebuilt or checked.
+
+use silt_postgres::Stock;
+use silt_testkit::{Cluster, Session, run};
+
+const SET_UP: &str = "create extension bloom;
+    create unlogged table jobs (id int primary key, queue int, note text);
+    insert into jobs select g, g % 10 from generate_series(1, 1000) g;
+    create index by_hash on jobs using hash (queue);
+    create index by_gin on jobs using gin ((array[queue]));
+    create index by_bloom on jobs using bloom (queue);
+    create table logged (n int); create index on logged using hash (n)";
+const FILES: &str = "select relname, relfilenode from pg_class
+    where relkind = 'i' and oid >= 16384 order by 1";
+const INVALID: &str =
+    "select indexrelid::regclass::text from pg_index where not indisvalid order by 1";
+const SUSPECTS: [&str; 3] = ["by_bloom", "by_gin", "by_hash"];
+
+/// A cluster whose host has been upgraded, and the files of the indexes that it saved before.
+async fn saved_by_0_2(last_step: &str) -> (Cluster, Vec<String>) {
+    let cluster = Cluster::builder().setting("SILT_PLANTED_BUG", "stops-of-0.2").start().await;
+    cluster.silt("tenant create shop").await;
+    let session = connect(&cluster, "main").await;
+    session.execute(SET_UP).await;
+    session.execute(last_step).await;
+    let files = session.rows(FILES).await;
+    restart_host(&cluster, "").await;
+    (cluster, files)
+}
+
+async fn restart_host(cluster: &Cluster, planted_bug: &str) {
+    cluster.silt("compute stop shop/main").await;
+    cluster.kill_node("compute-1").await;
+    let mut start = cluster.command("node start compute-1");
+    run(start.env("SILT_PLANTED_BUG", planted_bug)).await.success();
+}
+
+async fn connect(cluster: &Cluster, branch: &str) -> Session {
+    let url = cluster.url(&format!("shop/{branch} --admin")).await;
+    loop {
+        match Session::try_connect(&url).await {
+            Err(error) if error.contains("are being repaired") => {}
+            session => return session.unwrap(),
+        }
+    }
+}
+
+/// The indexes whose files are not among `files`, which it then brings up to date.
+async fn rebuilt(cluster: &Cluster, branch: &str, files: &mut Vec<String>) -> Vec<String> {
+    let session = connect(cluster, branch).await;
+    assert_has_its_rows(&session).await;
+    let before = std::mem::replace(files, session.rows(FILES).await);
+    let new = files.iter().filter(|it| !before.contains(it));
+    new.map(|it| it.split('|').next().unwrap().to_owned()).collect()
+}
+
+async fn assert_has_its_rows(session: &Session) {
+    session.execute("set enable_seqscan = off; set jit = off").await;
+    assert_eq!(session.number("select count(*) from jobs where queue = 3").await, 100);
+}
+
+#[tokio::test]
+async fn they_are_rebuilt_once_after_each_stop_of_0_2_and_in_its_forks() {
+    let (cluster, mut files) = saved_by_0_2("").await;
+    cluster.silt("branch create shop/fork").await;
+    assert_eq!(rebuilt(&cluster, "fork", &mut files.clone()).await, SUSPECTS);
+    assert_eq!(rebuilt(&cluster, "main", &mut files).await, SUSPECTS);
+    cluster.silt("compute stop shop/main").await;
+    assert!(rebuilt(&cluster, "main", &mut files).await.is_empty());
+
+    restart_host(&cluster, "stops-of-0.2").await;
+    assert!(rebuilt(&cluster, "main", &mut files).await.is_empty());
+    restart_host(&cluster, "").await;
+    assert_eq!(rebuilt(&cluster, "main", &mut files).await, SUSPECTS);
+    assert!(connect(&cluster, "main").await.rows(INVALID).await.is_empty());
+}
+
+#[tokio::test]
+async fn those_that_cannot_be_rebuilt_are_invalid() {
+    let lock = "begin; insert into jobs values (0, 0); prepare transaction 'holder'";
+    let (cluster, _) = saved_by_0_2(lock).await;
+    let session = connect(&cluster, "main").await;
+    assert_eq!(session.rows(INVALID).await, SUSPECTS);
+    assert_has_its_rows(&session).await;
+}
+
+#[tokio::test]
+async fn neither_a_read_only_url_nor_an_export_uses_them() {
+    let (cluster, _) = saved_by_0_2("").await;
+    let reader = connect(&cluster, &format!("main --at {}", cluster.lsn("shop/main").await)).await;
+    assert!(reader.try_rows("table jobs").await.unwrap_err().contains("unlogged"));
+
+    let mut plain = Stock::new().unwrap();
+    cluster.silt(&format!("tenant export shop/main --to {}", plain.data().display())).await;
+    plain.start(&["fsync=off"]).unwrap();
+    let url = format!("host={} user=admin dbname=app", plain.root().display());
+    let exported = Session::connect(&url).await;
+    assert_eq!(exported.rows(INVALID).await, SUSPECTS);
+    assert_has_its_rows(&exported).await;
+    exported.execute("reindex table jobs").await;
+    assert!(exported.rows(INVALID).await.is_empty());
+}
