@@ -233,3 +233,32 @@ async fn unlogged_indexes_of_every_kind_keep_their_rows() {
         assert_eq!(stage.expect(&by_one_index, "500").await, Ok(()), "{kind}");
     }
 }
+
+/// See docs/known-issues.md.
+#[tokio::test]
+#[should_panic(expected = "a clean stop has lost the marks")]
+async fn a_toast_index_keeps_its_dead_marks() {
+    let cluster = start("").await;
+    let stage = Stage::new(&cluster, "shop").await;
+    let load = "create extension pageinspect;
+        create table notes (body text) with (autovacuum_enabled = off);
+        alter table notes alter body set storage external;
+        insert into notes select repeat('x', 6000) from generate_series(1, 20)";
+    stage.actor.execute(load).await;
+    stage.actor.execute("delete from notes").await;
+    let toast = "select reltoastrelid::regclass from pg_class where relname = 'notes'";
+    let toast = stage.actor.value(toast).await;
+    let marks = format!("select dead_items from bt_page_stats('{toast}_index', 1)");
+    let scan = format!("select count(chunk_data) from {toast} where chunk_id > 0");
+    stage.actor.execute("set enable_seqscan = off; set enable_bitmapscan = off").await;
+    until("a scan has marked every chunk", async || {
+        stage.actor.execute(&scan).await;
+        stage.actor.number(&marks).await == 80
+    })
+    .await;
+    stage.push_pages_out().await;
+    assert_eq!(stage.actor.number(&marks).await, 80, "an eviction has lost the marks");
+    cluster.silt("compute stop shop/main").await;
+    let after = Session::connect(&stage.url).await.number(&marks).await;
+    assert_eq!(after, 80, "a clean stop has lost the marks");
+}
