@@ -16,10 +16,11 @@ const OPERATOR_CONNECTIONS_MAX: usize = 8192;
 pub struct Admission {
     tenant_connections: FairShare<TenantId>,
     operator_connections: FairShare<TokenId>,
-    /// These three go by the tenant's name or id.
+    /// These four go by the tenant's name or id.
     tenant_requests: FairShare<String>,
     operator_requests: FairShare<String>,
     wakes: FairShare<String>,
+    operator_wakes: FairShare<String>,
 }
 
 /// A request's place. Dropping it makes room.
@@ -33,6 +34,7 @@ impl Admission {
             tenant_requests: FairShare::new(requests_max),
             operator_requests: FairShare::new(requests_max),
             wakes: FairShare::new(requests_max),
+            operator_wakes: FairShare::new(requests_max),
         }
     }
 
@@ -58,7 +60,10 @@ impl Admission {
 
     /// For a gateway's client that has proven its password.
     pub fn admit_wake(&self, login: &Login) -> Result<Admitted> {
-        let place = login.take_place(&self.wakes);
+        let place = match login.role == Login::ADMIN_ROLE {
+            true => self.operator_wakes.take(login.tenant.clone()),
+            false => login.take_place(&self.wakes),
+        };
         place.ok_or_else(|| refusal("this tenant", "logins in progress"))
     }
 }
@@ -74,6 +79,14 @@ mod tests {
     use std::net::Ipv4Addr;
 
     use super::*;
+
+    #[test]
+    fn a_tenant_s_logins_leave_room_for_the_operator_s() {
+        let admission = Admission::new(16);
+        let wake = |login: &str| admission.admit_wake(&login.parse().unwrap());
+        let _held = Vec::from_iter(from_fn(|| wake("app.shop.fork").ok()));
+        wake("admin.shop.fork").unwrap();
+    }
 
     /// An open bug: see docs/known-issues.md.
     #[test]

@@ -1,4 +1,4 @@
-//! Reads one timeline's committed log for as long as the timeline is in memory.
+//! Reads one timeline's committed log for as long as it grows, and again whenever a call waits.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -16,6 +16,9 @@ use super::decoder::Decoder;
 /// A follower that is level lets log gather for this long, unless a call needs it. Otherwise every
 /// commit would wake it, and an acceptor for it.
 const REST: Duration = Duration::from_millis(10);
+/// After this long without log or a call, it asks nothing until the next call. A writer makes one
+/// whenever it wants its WAL ingested, and most timelines in memory have no writer.
+const QUIET_MAX: Duration = Duration::from_secs(5);
 const PAUSE_MIN: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// How often a follower that gets no log asks a controller for the membership.
@@ -25,11 +28,13 @@ pub(super) struct Follower<'a> {
     feed: &'a Arc<Feed>,
     pause: Duration,
     last_inquiry: Option<Instant>,
+    /// When it last had log to ingest, or a call that waited.
+    last_needed: Instant,
 }
 
 impl<'a> Follower<'a> {
     pub fn new(feed: &'a Arc<Feed>) -> Self {
-        Self { feed, pause: PAUSE_MIN, last_inquiry: None }
+        Self { feed, pause: PAUSE_MIN, last_inquiry: None, last_needed: Instant::now() }
     }
 
     /// Returns only a failure that trying again would not mend.
@@ -72,6 +77,7 @@ impl<'a> Follower<'a> {
                 let ingest = decoder.ingest(log);
                 (large_record, ahead) =
                     read_during(&tenant.ingest_budget, &mut reader, ingest).await?;
+                self.last_needed = Instant::now();
             }
             drop(fetched);
             if let Some(record) = large_record {
@@ -82,10 +88,26 @@ impl<'a> Follower<'a> {
             }
             self.pause = PAUSE_MIN;
             *self.feed.obstacle.lock() = None;
-            if decoder.position() >= reader.known_commit() && self.feed.wanted() == Lsn::ZERO {
+            if self.is_dormant() {
+                self.until_needed().await;
+            } else if decoder.position() >= reader.known_commit() && self.feed.wanted() == Lsn::ZERO
+            {
                 tokio::time::timeout(REST, self.feed.is_awaited.notified()).await.ok();
             }
         }
+    }
+
+    fn is_dormant(&mut self) -> bool {
+        if self.feed.lag() > 0 || self.feed.wanted() != Lsn::ZERO {
+            self.last_needed = Instant::now();
+        }
+        self.last_needed.elapsed() >= QUIET_MAX
+    }
+
+    async fn until_needed(&mut self) {
+        // A call that comes between the look and the wait leaves its notification behind.
+        self.feed.is_awaited.notified().await;
+        self.last_needed = Instant::now();
     }
 
     fn reader(&self, membership: Option<Membership>, from: Lsn) -> Result<Reader> {
@@ -124,6 +146,10 @@ impl<'a> Follower<'a> {
         };
         tracing::debug!(timeline = %layers.name().timeline, %obstacle, "ingest is held up");
         *self.feed.obstacle.lock() = Some(obstacle);
+        if self.is_dormant() {
+            self.until_needed().await;
+            return Ok(());
+        }
         let mut membership = self.feed.membership.subscribe();
         tokio::time::timeout(self.pause, membership.changed()).await.ok();
         self.pause = (self.pause * 2).min(PAUSE_MAX);

@@ -87,6 +87,8 @@ pub(super) struct Identity {
     tls: Option<Arc<Connectors>>,
     token: Arc<Mutex<Token>>,
     node_token: Token,
+    /// Otherwise `token` is a compute's, whose connections servers limit.
+    pub is_nodes_own: bool,
     versions: Versions,
     spares: Arc<Spares>,
     first_dials: Option<Arc<FirstDials>>,
@@ -126,8 +128,16 @@ impl Dialer {
         let node_token = secrets.token().clone();
         let (token, spares) = (Arc::new(node_token.clone().into()), Arc::default());
         let (versions, first_dials) = (crate::release::protocol_versions(), None);
-        let identity =
-            Identity { directory, tls, token, node_token, versions, spares, first_dials };
+        let identity = Identity {
+            directory,
+            tls,
+            token,
+            node_token,
+            is_nodes_own: true,
+            versions,
+            spares,
+            first_dials,
+        };
         Ok(Self { identity, callers: Arc::default() })
     }
 
@@ -141,7 +151,8 @@ impl Dialer {
     /// A dialer with other credentials, and so with connections of its own.
     pub fn with_token(&self, token: Token) -> Self {
         let token = Arc::new(token.into());
-        Self { identity: Identity { token, ..self.identity.clone() }, callers: Arc::default() }
+        let identity = Identity { token, is_nodes_own: false, ..self.identity.clone() };
+        Self { identity, callers: Arc::default() }
     }
 
     /// Later connections bear `token`, also those of every dialer that shares these credentials.

@@ -1,5 +1,7 @@
 //! A tenant that takes all that a page server gives it, and never lets go, holds up no other.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use silt_base::Key;
 use silt_postgres::directory::RelationPath;
@@ -57,4 +59,30 @@ async fn a_tenants_flood_of_reads_and_of_log_starves_no_other() {
         () = neighbour => {}
     }
     cluster.kill_node(SERVERS[0]).await;
+}
+
+/// A page server that still polled would ingest a brief writer's commit, for which nobody asks.
+#[tokio::test]
+async fn a_sleeping_branch_s_acceptors_are_not_polled_until_a_call_waits() {
+    /// More than a follower goes on without log.
+    const QUIET: Duration = Duration::from_secs(7);
+    let builder = without_host_cache().arguments("--pageservers 1");
+    let cluster = &builder.setting("SILT_LOG_UPLOAD_AGE", "1h").start().await;
+    cluster.create_tenant("shop").await.execute("create table marks ()").await;
+    cluster.silt("compute stop shop/main").await;
+    let controller = Credentials::of_controller(cluster, "shop").await;
+    let server = controller.server(SERVERS[0]);
+    let main = || Subject { lineage: Some(controller.lineage.clone()), shard: 0 };
+    until("a commit is left on the acceptors", async || {
+        let session = cluster.connect("shop/main").await;
+        tokio::time::sleep(QUIET).await;
+        session.execute("insert into marks default values").await;
+        let head = cluster.lsn("shop/main").await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let is_left = server.ingested(main()).await.unwrap().expect("it is in memory") < head;
+        assert!(server.ingest(main(), head, PATIENCE).await.unwrap() >= head);
+        cluster.silt("compute stop shop/main").await;
+        is_left
+    })
+    .await;
 }

@@ -5,24 +5,25 @@
 //! encoding, so a node can refuse a call that it does not know. Ids are never reused on a
 //! connection, so a late reply cannot be taken for another's.
 
+pub(super) mod connections;
 mod declare;
-mod server;
+pub(super) mod server;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use silt_base::waits::{On, Wait, Waits};
 use silt_base::{Context, Error, Result};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 
+use self::connections::{Connections, Place};
 pub use self::declare::{Call, CallVisitor};
 pub use self::server::{Request, serve};
 use super::handshake::Identity;
-use super::{Outgoing, Peer, Protocol, Receiver, Sender, Version, channel, connection_failed};
+use super::{Peer, Protocol, Version, connection_failed};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Longer than a controller takes to find that it cannot reach the catalog, and shorter than it
@@ -39,7 +40,7 @@ pub struct Caller {
 struct Route {
     identity: Identity,
     protocol: Protocol,
-    peers: Vec<(Peer, tokio::sync::Mutex<Option<Arc<Connection>>>)>,
+    peers: Vec<(Peer, Connections)>,
     /// The peer that answered last.
     preferred: AtomicUsize,
     /// The peers that are known, from heartbeats, to be silent or unfit. They are asked last.
@@ -73,9 +74,7 @@ impl Caller {
 
     /// Has later calls to the peer at `index` open a new connection, unless one is being opened.
     pub(crate) fn reconnect(&self, index: usize) {
-        if let Ok(mut slot) = self.route.peers[index].1.try_lock() {
-            *slot = None;
-        }
+        self.route.peers[index].1.forget();
     }
 
     pub(crate) fn suspects_all(&self) -> bool {
@@ -84,7 +83,7 @@ impl Caller {
 
     /// The version that is agreed with the peer that is asked first. It connects if need be.
     pub async fn version(&self) -> Result<Version> {
-        Ok(self.route.connection(self.route.preferred.load(Ordering::Relaxed)).await?.version)
+        Ok(self.route.take_place(self.route.preferred.load(Ordering::Relaxed)).await?.version())
     }
 
     /// Tries each peer at most once, until one gives an answer that the others would give too.
@@ -174,90 +173,13 @@ impl Route {
     }
 
     async fn call(&self, index: usize, request: &impl Call) -> Result<Bytes> {
-        self.connection(index).await?.call(request).await.context(&self.peers[index].0)
+        self.take_place(index).await?.call(request).await.context(&self.peers[index].0)
     }
 
-    async fn connection(&self, index: usize) -> Result<Arc<Connection>> {
-        let (peer, slot) = self.peers.get(index).ok_or_else(no_peer)?;
-        let mut slot = slot.lock().await;
-        match &*slot {
-            Some(open) if !open.sender.is_closed() => Ok(open.clone()),
-            _ => {
-                let opened = self.identity.dial(peer, self.protocol).await?;
-                Ok(slot.insert(Arc::new(Connection::new(opened))).clone())
-            }
-        }
+    async fn take_place(&self, index: usize) -> Result<Place> {
+        let (peer, connections) = self.peers.get(index).ok_or_else(no_peer)?;
+        connections.take_place(&self.identity, peer, self.protocol).await
     }
-}
-
-#[derive(Default)]
-struct Waiting {
-    next_id: u64,
-    replies: HashMap<u64, oneshot::Sender<Bytes>>,
-}
-
-struct Connection {
-    version: Version,
-    sender: Sender<()>,
-    waiting: Arc<Mutex<Waiting>>,
-}
-
-impl Connection {
-    fn new(Outgoing { version, stream }: Outgoing) -> Self {
-        let (sender, receiver) = channel(stream);
-        let waiting = Arc::<Mutex<Waiting>>::default();
-        tokio::spawn(deliver_replies(receiver, waiting.clone()));
-        Self { version, sender, waiting }
-    }
-
-    async fn call<C: Call>(&self, request: &C) -> Result<Bytes> {
-        let arguments = C::ENCODING.encode(request)?;
-        let (deliver, reply) = oneshot::channel();
-        let id = {
-            let mut waiting = self.waiting.lock();
-            let id = waiting.next_id;
-            waiting.next_id += 1;
-            waiting.replies.insert(id, deliver);
-            id
-        };
-        let _forget_if_cancelled = Waiter { id, waiting: &self.waiting };
-        if let Some(next) = crate::release::next_on(self.version) {
-            let packed = (next.pack)(&postcard::to_stdvec(&arguments).map_err(Error::invalid)?);
-            self.sender.send_any(&(id, C::NAME, Bytes::from(packed)))?;
-        } else {
-            self.sender.send_any(&(id, C::NAME, arguments))?;
-        }
-        reply.await.map_err(|_| connection_failed("it was closed"))
-    }
-}
-
-impl Drop for Connection {
-    fn drop(&mut self) {
-        self.sender.close();
-    }
-}
-
-struct Waiter<'a> {
-    id: u64,
-    waiting: &'a Mutex<Waiting>,
-}
-
-impl Drop for Waiter<'_> {
-    fn drop(&mut self) {
-        self.waiting.lock().replies.remove(&self.id);
-    }
-}
-
-async fn deliver_replies(mut receiver: Receiver<()>, waiting: Arc<Mutex<Waiting>>) {
-    while let Ok(encoded) = receiver.receive_encoded().await {
-        let Ok((id, rest)) = postcard::take_from_bytes::<u64>(&encoded) else { continue };
-        let waiter = waiting.lock().replies.remove(&id);
-        if let Some(waiter) = waiter {
-            let _ = waiter.send(encoded.slice_ref(rest));
-        }
-    }
-    // The channel is closed by now, so a call that registers later fails when it sends.
-    waiting.lock().replies.clear();
 }
 
 #[cfg(test)]

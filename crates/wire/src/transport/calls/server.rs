@@ -13,7 +13,8 @@ use crate::transport::messages::backlog_of_all;
 use crate::transport::{Encoding, Sender, Stream, Version, channel};
 
 /// A server stops reading a connection that has this many calls running, or this much unsent.
-const RUNNING_CALLS_MAX: usize = 1024;
+/// Callers of other releases count on this many, so it must never be lowered.
+pub(in crate::transport) const RUNNING_CALLS_MAX: usize = 1024;
 const UNSENT_BYTES_MAX: usize = 8 << 20;
 /// Calls that were running by then still end. Past this much unsent, their answers are dropped.
 pub(super) const HOARDED_BYTES_MAX: usize = 64 << 20;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::server::{HOARDED_BY_ALL_MAX, HOARDED_BYTES_MAX};
 use super::*;
-use crate::transport::{Encoding, Stream, frame};
+use crate::transport::{Encoding, Stream, channel, frame};
 
 #[derive(Serialize, Deserialize)]
 struct Fetch;

@@ -2,6 +2,7 @@
 
 mod calls;
 mod versions;
+mod waiting;
 
 use std::sync::Arc;
 
