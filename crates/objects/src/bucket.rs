@@ -11,7 +11,6 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
 use object_store::aws::AmazonS3;
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
@@ -22,6 +21,7 @@ use tokio::sync::OnceCell;
 
 use crate::directory::SyncFolder;
 use crate::identity::{Access, Guard, is_mark, read_mark};
+use crate::listing_order::LimitedListings;
 use crate::{Objects, failure, newest_first, unsupported};
 
 /// How often a put is sent while its object is not found afterwards.
@@ -32,8 +32,8 @@ type Listing = BoxStream<'static, Result<ObjectMeta>>;
 #[derive(Clone, Debug)]
 pub(crate) struct Bucket {
     objects: Objects,
-    /// The client and the prefix behind `objects`, which cannot limit a listing.
-    s3: Option<(AmazonS3, Path)>,
+    /// Of the store behind `objects`, which cannot limit a listing.
+    limited: Option<Arc<LimitedListings>>,
     guard: Guard,
     /// Set once a put was admitted. Until then none is sent, to spare another cluster's store.
     was_admitted: Arc<OnceCell<()>>,
@@ -41,12 +41,16 @@ pub(crate) struct Bucket {
 
 impl Bucket {
     pub fn new(objects: Objects, guard: Guard) -> Self {
-        Self { objects, s3: None, guard, was_admitted: Arc::default() }
+        Self { objects, limited: None, guard, was_admitted: Arc::default() }
     }
 
     pub fn in_s3(client: AmazonS3, root: Path, guard: Guard) -> Self {
         let objects = Arc::new(PrefixStore::new(client.clone(), root.clone()));
-        Self { s3: Some((client, root)), ..Self::new(objects, guard) }
+        Self::new(objects, guard).with_limited_listings(LimitedListings::new(client, root))
+    }
+
+    pub fn with_limited_listings(self, limited: LimitedListings) -> Self {
+        Self { limited: Some(Arc::new(limited)), ..self }
     }
 
     async fn admit(self, access: Access) -> Result<()> {
@@ -75,28 +79,17 @@ impl Bucket {
         let verdict = self.clone().admit(Access::Read).map_ok(|()| stream::empty());
         listing.chain(verdict.try_flatten_stream()).boxed()
     }
-}
 
-/// The first `count` objects of a folder. The server is not made to look any further.
-async fn list_first(
-    (client, root): (AmazonS3, Path),
-    folder: Path,
-    count: usize,
-) -> Result<Listing> {
-    let prefix = format!("{}/", Path::from_iter(root.parts().chain(folder.parts())));
-    let (mut found, mut page_token) = (Vec::new(), None);
-    loop {
-        let max_keys = Some(count - found.len());
-        let options = PaginatedListOptions { max_keys, page_token, ..Default::default() };
-        let page = client.list_paginated(Some(&prefix), options).await?;
-        found.extend(page.result.objects.into_iter().map(|object| {
-            let location = object.location.parts().skip(root.parts().count()).collect();
-            Ok(ObjectMeta { location, ..object })
-        }));
-        page_token = page.page_token;
-        if page_token.is_none() || found.len() >= count {
-            return Ok(stream::iter(found).boxed());
-        }
+    /// At least the first `count` objects of `folder` by name, in any order.
+    fn list_first(&self, limited: Arc<LimitedListings>, folder: Path, count: usize) -> Listing {
+        let bucket = Arc::new(self.clone());
+        let listing = async move {
+            Ok::<_, Error>(match limited.first(bucket.clone(), &folder, count).await? {
+                Some(first) => stream::iter(first).map(Ok).boxed(),
+                None => bucket.objects.list(Some(&folder)),
+            })
+        };
+        listing.try_flatten_stream().boxed()
     }
 }
 
@@ -178,9 +171,9 @@ impl ObjectStore for Bucket {
     }
 
     fn list_with_offset(&self, prefix: Option<&Path>, offset: &Path) -> Listing {
-        self.admit_listing(match (&self.s3, prefix, newest_first::limit_in(offset)) {
-            (Some(s3), Some(folder), Some(count)) => {
-                list_first(s3.clone(), folder.clone(), count).try_flatten_stream().boxed()
+        self.admit_listing(match (&self.limited, prefix, newest_first::limit_in(offset)) {
+            (Some(limited), Some(folder), Some(count)) => {
+                self.list_first(limited.clone(), folder.clone(), count)
             }
             _ => self.objects.list_with_offset(prefix, offset),
         })

@@ -16,6 +16,7 @@
 //! | `cluster`, `catalog-editions/` | which catalog the store belongs to | controllers |
 //! | `catalog-snapshots/` | backups of the catalog | controllers |
 //! | `conditional-put-probe` | nothing: creating it again must fail | controllers |
+//! | `listing-order-probes/` | nothing: they show whether S3 lists by name | a node that misses them |
 //! | `write-probe` | nothing: it shows that puts work again | a node whose put has failed |
 //! | `first-members/<tenant>/<timeline>` | the acceptors of a timeline's first writer | controllers |
 //! | `later-members/<tenant>/<timeline>/<generation>` | how a change of its acceptors ended | controllers |
@@ -29,10 +30,11 @@
 pub mod addresses;
 mod bucket;
 mod conditional_puts;
-mod counted;
 mod directory;
 mod hedge;
+mod http;
 mod identity;
+mod listing_order;
 pub mod newest_first;
 mod refused_writes;
 mod staging_files;
@@ -45,6 +47,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::ReqwestConnector;
 use object_store::path::Path;
 use object_store::{ClientConfigKey, GetOptions, ObjectStore, RetryConfig};
 use silt_base::{Context, Error, ImageId, Result, TenantId, TimelineId};
@@ -122,7 +125,7 @@ fn open_s3(bucket_and_prefix: &str, guard: Guard) -> Result<Bucket> {
         ..Default::default()
     };
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-    let builder = builder.with_http_connector(counted::Connector);
+    let builder = builder.with_http_connector(http::Connector(ReqwestConnector::default()));
     Ok(Bucket::in_s3(builder.build().map_err(Error::invalid)?, prefix.into(), guard))
 }
 

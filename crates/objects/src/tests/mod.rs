@@ -1,6 +1,7 @@
 //! What a store answers while it is not the cluster's.
 
 mod endpoints;
+mod listings;
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
