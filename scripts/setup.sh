@@ -15,6 +15,7 @@ if [ "${1:-}" = --tests ]; then
     bison dpkg-dev flex                                   # Postgres's own test suites
     etcd-client iproute2 libfaketime nftables             # the check of the promises
     chromium chromium-driver python3-selenium             # the console
+    pgbouncer                                             # a source behind a pooler
     prometheus                                            # promtool, for the alerts
     postgresql-15-postgis-3 postgresql-15-postgis-3-scripts # an extension with its own indexes
     python3-asyncpg python3-psycopg2 python3-sqlalchemy   # drivers

@@ -11,7 +11,9 @@ mod database;
 mod load;
 mod masking;
 mod plan;
+mod reader;
 mod rehearsal;
+mod relay;
 mod rows;
 mod snapshot;
 

@@ -20,6 +20,7 @@ use crate::catalog::{Kind, Relation};
 use crate::connection::Session;
 use crate::plan::{Phase, Plan, Step};
 use crate::printable;
+use crate::reader::Reader;
 use crate::rehearsal::{PIPELINE, Target};
 use crate::rows::Range;
 
@@ -30,7 +31,7 @@ const SAVE: &str =
 
 /// A session on each side.
 struct Worker {
-    source: Session,
+    source: Reader,
     target: Session,
 }
 
@@ -136,10 +137,11 @@ impl Plan {
         tables: Vec<(&Relation, Vec<Range>)>,
     ) -> Result<()> {
         let source = &self.snapshot.session;
+        let everyone = &workers.idle.lock().clone();
         let readers = &AtomicU64::new(tables.len() as u64 + 1);
         // The source's migrations and vacuums need not wait for our indexes.
         let leave = async || match readers.fetch_sub(1, Relaxed) {
-            1 => source.run("COMMIT").await,
+            1 => all(everyone.iter().map(|it| &it.source).chain([source]).map(Reader::end)).await,
             _ => Ok(()),
         };
         let tables = all(tables.into_iter().map(async |(table, ranges)| {

@@ -14,6 +14,7 @@ use crate::catalog::{Kind, Relation};
 use crate::connection::Session;
 use crate::masking::RowMask;
 use crate::plan::Plan;
+use crate::reader::Reader;
 
 const PAGE_BYTES: u64 = 8192;
 /// A table is cut so that each session gets a few ranges of it, within these bounds.
@@ -104,7 +105,7 @@ impl Plan {
 
 impl Range {
     /// Adds its [`Self::bytes`] to `done`, bit by bit.
-    pub async fn copy(&self, source: &Session, target: &Session, done: &AtomicU64) -> Result<()> {
+    pub async fn copy(&self, source: &Reader, target: &Session, done: &AtomicU64) -> Result<()> {
         source.run(&self.begin).await?;
         let reading = |error: tokio_postgres::Error| match error.code() {
             Some(&Relation::NOT_THIS_TABLE) => self.table.renamed(),
@@ -140,7 +141,7 @@ impl Range {
             )));
         }
         done.fetch_add(unreported, Relaxed);
-        source.run("COMMIT").await
+        source.begin_anew().await
     }
 }
 

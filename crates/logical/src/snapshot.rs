@@ -6,27 +6,22 @@ use postgres_protocol::escape::escape_literal;
 use serde::Deserialize;
 use silt_base::{Context, Error, PostgresVersion, Result};
 use silt_postgres::Binaries;
+use tokio::process::Command;
 
 use crate::archive::{self, Entry};
 use crate::catalog::{Kind, Relation};
-use crate::connection::{Server, Session};
+use crate::connection::Server;
 use crate::database::Database;
-use crate::printable;
+use crate::reader::{LOCK_TIMEOUT_MS, Reader};
+use crate::{printable, relay};
 
-/// A migration that waits for the snapshot's locks makes our readers wait for it in turn, and all of
-/// production with them. Postgres cannot see that deadlock, so the copy gives way after this long.
-const LOCK_TIMEOUT_MS: u32 = 10_000;
-/// Each session takes one of the source's processors at most.
-const READER: &str = "SET default_transaction_read_only = on;
-    SET max_parallel_workers_per_gather = 0";
-const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ";
 const ATTEMPTS: usize = 5;
 const OLDEST_SOURCE: u32 = 14;
 
 pub struct Snapshot {
     server: Server,
     /// Its transaction keeps the snapshot, and has a lock on every table.
-    pub(crate) session: Session,
+    pub(crate) session: Reader,
     name: String,
     pub(crate) database: Database,
     pub(crate) relations: Vec<Relation>,
@@ -39,7 +34,7 @@ impl Snapshot {
         struct Exported {
             name: String,
         }
-        let session = connect(&server).await?;
+        let session = Reader::connect(&server).await?;
         let database = Database::of(&session).await?;
         if database.major < OLDEST_SOURCE {
             return Err(Error::invalid(format_args!(
@@ -63,15 +58,18 @@ impl Snapshot {
         }
     }
 
-    pub(crate) async fn another_session(&self) -> Result<Session> {
-        connect(&self.server).await
+    pub(crate) async fn another_session(&self) -> Result<Reader> {
+        Reader::connect(&self.server).await
     }
 
-    /// Begins a transaction that sees `table` as of the snapshot. The lock comes first: the import
+    /// Makes a new transaction see `table` as of the snapshot. The lock comes first: the import
     /// of the snapshot then proves that its own lock has lasted until now.
     pub(crate) fn begin_reading(&self, table: &str) -> String {
-        let name = escape_literal(&self.name);
-        format!("{BEGIN}; LOCK ONLY {table} IN ACCESS SHARE MODE; SET TRANSACTION SNAPSHOT {name}")
+        format!("LOCK ONLY {table} IN ACCESS SHARE MODE; {}", self.import())
+    }
+
+    fn import(&self) -> String {
+        format!("SET TRANSACTION SNAPSHOT {}", escape_literal(&self.name))
     }
 
     /// Must follow the reading of definitions, since Postgres prints those with the present names of
@@ -87,6 +85,7 @@ impl Snapshot {
         let (then, outside) =
             tokio::try_join!(self.session.rows::<Version>(query), self.another_session())?;
         let now = HashSet::<Version>::from_iter(outside.rows(query).await?);
+        outside.end().await?;
         match then.iter().find(|it| !now.contains(it)) {
             None => Ok(()),
             Some(changed) => Err(Error::conflict(format_args!(
@@ -97,11 +96,12 @@ impl Snapshot {
     }
 
     pub(crate) async fn schema(&self, version: PostgresVersion) -> Result<Vec<Entry>> {
-        let mut dump = self.server.program(&Binaries::find(version)?, "pg_dump");
+        let mut dump = Command::new(Binaries::find(version)?.path("pg_dump"));
         dump.args(["--format=custom", "--schema-only", "--encoding=UTF8"]);
-        dump.arg(format!("--snapshot={}", self.name));
         dump.arg(format!("--lock-wait-timeout={LOCK_TIMEOUT_MS}"));
-        let output = dump.output().await.context("pg_dump")?;
+        let reader = self.another_session().await?;
+        reader.run(&self.import()).await?;
+        let output = relay::run(reader, &mut dump).await.context("reading the source's schema")?;
         if !output.status.success() {
             return Err(Error::invalid(printable(String::from_utf8_lossy(&output.stderr).trim())));
         }
@@ -109,26 +109,21 @@ impl Snapshot {
     }
 }
 
-async fn connect(server: &Server) -> Result<Session> {
-    let setup = format!("{READER}; SET lock_timeout = {LOCK_TIMEOUT_MS}");
-    server.connect(&setup).await.context("connecting to the source")
-}
-
 /// Leaves `session` in a transaction whose snapshot was taken after every table was locked. A table
 /// that is truncated or rewritten looks empty to older snapshots.
-async fn lock_tables(session: &Session) -> Result<Vec<Relation>> {
+async fn lock_tables(session: &Reader) -> Result<Vec<Relation>> {
     for _ in 0..ATTEMPTS {
         let before: Vec<Relation> = session.rows(Relation::QUERY).await?;
         check_readable(&before)?;
         let tables = before.iter().filter(|it| it.is_table());
-        let locks = tables.map(|it| format!("; LOCK ONLY {} IN ACCESS SHARE MODE", it.name));
-        let begin = BEGIN.to_owned() + &String::from_iter(locks);
-        session.run(&begin).await.context("locking the source's tables")?;
+        let locks = tables.map(|it| format!("LOCK ONLY {} IN ACCESS SHARE MODE;", it.name));
+        session.begin_anew().await?;
+        session.run(&String::from_iter(locks)).await.context("locking the source's tables")?;
         let relations: Vec<Relation> = session.rows(Relation::QUERY).await?;
         if relations.iter().all(|it| it.is_locked || !it.is_table()) {
             return Ok(relations);
         }
-        session.run("ROLLBACK").await?;
+        session.begin_anew().await?;
     }
     Err(Error::busy("the source keeps making new tables"))
 }

@@ -34,14 +34,27 @@ const VARIABLES: [(&str, &str); 10] = [
 
 /// Makes both sides spell values alike and in full, whatever is set for their roles and databases.
 /// With `row_security` off, a query that a policy would thin fails instead.
-const SESSION: &str = "SET search_path = ''; SET datestyle = iso; SET intervalstyle = postgres;
-    SET extra_float_digits = 3; SET bytea_output = hex; SET lc_monetary = 'C';
-    SET xmloption = content; SET array_nulls = on; SET standard_conforming_strings = on;
-    SET row_security = off; SET client_min_messages = error; SET jit = off;
-    SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout',
-        'transaction_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout');
-    SELECT set_config('client_encoding', 'SQL_ASCII', false)
-    WHERE current_setting('server_encoding') = 'SQL_ASCII'";
+const SPELLING: [&str; 12] = [
+    "search_path = ''",
+    "datestyle = iso",
+    "intervalstyle = postgres",
+    "extra_float_digits = 3",
+    "bytea_output = hex",
+    "lc_monetary = 'C'",
+    "xmloption = content",
+    "array_nulls = on",
+    "standard_conforming_strings = on",
+    "row_security = off",
+    "client_min_messages = error",
+    "jit = off",
+];
+/// Each with the major version of Postgres that brought it.
+const NO_TIMEOUTS: [(&str, u32); 4] = [
+    ("statement_timeout = 0", 0),
+    ("idle_in_transaction_session_timeout = 0", 0),
+    ("idle_session_timeout = 0", 14),
+    ("transaction_timeout = 0", 17),
+];
 
 /// How to reach one database.
 #[derive(Clone)]
@@ -81,22 +94,27 @@ impl Server {
 
     /// Whether its files can be copied, which takes a replication connection.
     pub async fn allows_base_backup(&self) -> Result<bool> {
-        let mut psql = self.with("replication", "true").program(&Binaries::installed()?[0], "psql");
+        // The password is kept out of the list of processes.
+        let Self(settings) = self.with("replication", "true");
+        let public = settings::write(settings.iter().filter(|(key, _)| *key != "password"));
+        let mut psql = Command::new(Binaries::installed()?[0].path("psql"));
+        psql.args(["--no-password", "--dbname", &public]).stdin(Stdio::null());
+        psql.envs(settings.get("password").map(|it| ("PGPASSWORD", it))).kill_on_drop(true);
         let asked = psql.args(["--no-psqlrc", "--command", "IDENTIFY_SYSTEM"]).output().await;
         Ok(asked.context("psql")?.status.success())
     }
 
-    /// One of Postgres's clients, with the password kept out of the list of processes.
-    pub(crate) fn program(&self, binaries: &Binaries, name: &str) -> Command {
-        let public = settings::write(self.0.iter().filter(|(key, _)| *key != "password"));
-        let mut command = Command::new(binaries.path(name));
-        command.args(["--no-password", "--dbname", &public]).stdin(Stdio::null());
-        command.envs(self.0.get("password").map(|it| ("PGPASSWORD", it))).kill_on_drop(true);
-        command
+    /// A session in which `setup` has run. What it sets lasts, so this is only for Silt's own
+    /// branches. For the source, see [`crate::reader::Reader`].
+    pub(crate) async fn connect(&self, setup: &str) -> Result<Session> {
+        let session = self.log_in().await?;
+        let settings = String::from_iter(session.settings().map(|it| format!("SET {it}; ")));
+        session.run(&(settings + setup)).await?;
+        Ok(session)
     }
 
-    /// A session in which `setup` has run.
-    pub(crate) async fn connect(&self, setup: &str) -> Result<Session> {
+    /// A session in which nothing has run.
+    pub(crate) async fn log_in(&self) -> Result<Session> {
         let plain = self.0.iter().filter(|(key, _)| !tls::SETTINGS.contains(&key.as_str()));
         let mut config: Config = settings::write(plain).parse().map_err(failure)?;
         config.ssl_mode(match self.0.get("sslmode").map(String::as_str) {
@@ -108,6 +126,8 @@ impl Server {
         config.application_name("silt tenant import");
         let (client, mut connection) =
             config.connect(tls::connector(&self.0)?).await.map_err(failure)?;
+        let [version, encoding] = ["server_version", "server_encoding"]
+            .map(|name| connection.parameter(name).unwrap_or_default().to_owned());
         let ending = Arc::new(OnceLock::new());
         let noted = ending.clone();
         // The client hears of the end only when the connection is dropped, which is after this.
@@ -117,15 +137,16 @@ impl Server {
             }
         });
         let user = config.get_user().unwrap_or("the source's role").to_owned();
-        let session =
-            Session { client, user, ending, _connection: AbortOnDropHandle::new(connection) };
-        session.run(&format!("{SESSION}; {setup}")).await?;
-        Ok(session)
+        let _connection = AbortOnDropHandle::new(connection);
+        Ok(Session { client, version, encoding, user, ending, _connection })
     }
 }
 
 pub struct Session {
     pub client: Client,
+    /// Such as `17.2 (Debian 17.2-1)`.
+    pub version: String,
+    encoding: String,
     user: String,
     /// Why the connection ended.
     ending: Arc<OnceLock<Error>>,
@@ -133,6 +154,15 @@ pub struct Session {
 }
 
 impl Session {
+    /// What must be set before it reads or writes a value, each as `name = value`.
+    pub fn settings(&self) -> impl Iterator<Item = &'static str> {
+        let major = self.version.split(|it: char| !it.is_ascii_digit()).next();
+        let major: u32 = major.and_then(|it| it.parse().ok()).unwrap_or_default();
+        let no_timeouts = NO_TIMEOUTS.into_iter().filter(move |(_, since)| major >= *since);
+        let raw_bytes = (self.encoding == "SQL_ASCII").then_some("client_encoding = 'SQL_ASCII'");
+        no_timeouts.map(|(setting, _)| setting).chain(SPELLING).chain(raw_bytes)
+    }
+
     pub async fn run(&self, sql: &str) -> Result<()> {
         self.client.batch_execute(sql).await.map_err(|it| self.failure(it))
     }
