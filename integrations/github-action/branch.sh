@@ -5,7 +5,8 @@ export LC_ALL=C
 
 work=$(mktemp -d)
 trap 'rm -r "$work"' EXIT
-branches="$SILT_URL/v1/tenants/$TENANT/branches"
+tenant="${SILT_URL%/}/v1/tenants/$TENANT"
+branches="$tenant/branches"
 
 # The token goes by a file, to stay out of the process list.
 echo "Authorization: Bearer $SILT_TOKEN" >"$work/token"
@@ -15,16 +16,20 @@ if [ -n "${AUTHORITY:-}" ]; then
   options+=(--cacert "$work/authority.pem")
 fi
 
-# call TOLERATED METHOD URL [curl options]: returns 1 on the tolerated error, and exits on any other.
+fail_with_reply() {
+  echo "::error::$(jq -r .message "$work/reply")"
+  exit 1
+}
+
+# call TOLERATED METHOD URL [curl options]: returns 1 on an error whose code fits that pattern, and exits on any other.
 call() {
   local tolerated=$1 method=$2 url=$3 status
   shift 3
   status=$(curl "${options[@]}" --request "$method" --output "$work/reply" --write-out '%{http_code}' \
     --header "Idempotency-Key: $(od -An -N16 -tx1 /dev/urandom | tr -d ' ')" "$@" "$url") || exit
   [ "$status" -ge 300 ] || return 0
-  [ "$(jq -r .code "$work/reply")" != "$tolerated" ] || return 1
-  echo "::error::$(jq -r .message "$work/reply")"
-  exit 1
+  [[ ! $(jq -r .code "$work/reply") =~ ^($tolerated)$ ]] || return 1
+  fail_with_reply
 }
 
 # The label tells this action's branch from one that only has the same name.
@@ -70,7 +75,7 @@ pass_on_authority() {
   local kept
   kept=$(mktemp -d "${RUNNER_TEMP:-/tmp}/silt-authority-XXXXXX")
   authority_file=$kept/authority.pem
-  call none GET "$SILT_URL/v1/tenants/$TENANT/authority"
+  call none GET "$tenant/authority"
   jq -er .pem "$work/reply" | cat "$work/authority.pem" - >"$authority_file"
   cp "$authority_file" "$kept/node.pem"
   [ ! -r "${NODE_EXTRA_CA_CERTS:-}" ] || cat "$NODE_EXTRA_CA_CERTS" >>"$kept/node.pem"
@@ -79,7 +84,7 @@ pass_on_authority() {
   echo "authority-file=$authority_file" >>"$GITHUB_OUTPUT"
 }
 
-# A pull request that is still pushed to keeps its branch. A reset renews it by itself.
+# A pull request that is still pushed to keeps its branch.
 # One that someone has given a later deadline, or none, stays as it is.
 renew() {
   jq -e --argjson ttl "$TTL_SECONDS" '.expires_at and (.expires_at[:19] + "Z" | fromdate) < now + $ttl' \
@@ -87,10 +92,32 @@ renew() {
   call not_found PATCH "$branches/$name" --json "$(jq -n --argjson ttl "$TTL_SECONDS" '{ttl_seconds: $ttl}')"
 }
 
-# The URL comes from the same reply as the label, so it cannot be another branch's.
+# The parent of the branch in the last reply.
+parent() {
+  jq -r .parent "$work/reply"
+}
+
+# Silt resets a branch only to the parent that it has. If that is not the one wanted, or is gone, this
+# deletes the branch and returns 1.
+reset() {
+  if [ "$(parent)" = "$FROM" ]; then
+    call 'not_found|conflict' POST "$branches/$name/reset" && return
+    [ "$(jq -r .code "$work/reply")" = conflict ] || return 1
+    jq -e '.message | test("the parent of .* was deleted")' "$work/reply" >/dev/null || fail_with_reply
+  fi
+  echo "$TENANT/$name is not a fork of the present $FROM, so it is made anew, with another URL."
+  call not_found DELETE "$branches/$name"
+  return 1
+}
+
+# The URL comes from the same reply as the label and the parent, so it cannot be another branch's.
 publish_url() {
   local url password authority_file=
   require_ours
+  if [ "$(parent)" != "$FROM" ]; then
+    echo "::error::$TENANT/$name is a fork of $(parent), not of $FROM; reset or delete it"
+    exit 1
+  fi
   url=$(jq -er .url "$work/reply") || { echo "::error::this token gets no URL for $TENANT/$name"; exit 1; }
   password=${url%%@*}
   password=${password##*:}
@@ -112,10 +139,12 @@ create)
   publish_url
   ;;
 reset)
-  { exists && require_ours && call not_found POST "$branches/$name/reset"; } || create
+  { exists && require_ours && reset && renew; } || create
   publish_url
   ;;
 delete)
+  # A wrong URL or tenant is "not found" too.
+  call none GET "$tenant"
   { exists && require_ours && call not_found DELETE "$branches/$name"; } || echo "$TENANT/$name is gone already."
   ;;
 *)

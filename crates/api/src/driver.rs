@@ -3,6 +3,9 @@
 //! The default URL is libpq's, and proves the gateway by channel binding, so it needs no file. A
 //! driver that cannot do that must check the certificate, and be told of its authority.
 
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use silt_base::{Error, Result};
@@ -129,13 +132,14 @@ impl<'a> PostgresUrl<'a> {
     }
 
     /// The variables that lead libpq, and `driver` if it reads them, to the same place.
-    pub fn variables(&self, driver: Driver) -> Vec<(&'static str, String)> {
+    pub fn variables(&self, driver: Driver) -> Vec<(&'static str, OsString)> {
         let seen = self.seen_by(driver);
         let (hosts, ports) = seen.hosts_and_ports();
-        let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+        // A database's name need not be UTF-8.
+        let decoded = |text| OsString::from_vec(percent_decode_str(text).collect());
         let place = [
-            ("PGHOST", hosts),
-            ("PGPORT", ports),
+            ("PGHOST", hosts.into()),
+            ("PGPORT", ports.into()),
             ("PGUSER", decoded(self.user)),
             ("PGPASSWORD", decoded(self.password)),
             ("PGDATABASE", decoded(self.database)),
@@ -145,7 +149,7 @@ impl<'a> PostgresUrl<'a> {
             ("PGCHANNELBINDING", "channel_binding"),
             ("PGCONNECT_TIMEOUT", "connect_timeout"),
         ]
-        .map(|(variable, name)| Some((variable, seen.setting(name)?.to_owned())));
+        .map(|(variable, name)| Some((variable, seen.setting(name)?.into())));
         place.into_iter().chain(settings.into_iter().flatten()).collect()
     }
 

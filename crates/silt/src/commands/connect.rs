@@ -10,6 +10,18 @@ use silt_base::{Error, Result};
 use super::arguments::BranchAt;
 use crate::context::Context;
 
+/// The variables of libpq that would lead to another server, or that hold its secrets.
+const OTHER_SERVERS: [&str; 8] = [
+    "PGHOSTADDR",
+    "PGSERVICE",
+    "PGSERVICEFILE",
+    "PGPASSFILE",
+    "PGSSLCERT",
+    "PGSSLKEY",
+    "PGSSLMODE",
+    "PGCHANNELBINDING",
+];
+
 #[derive(clap::Args)]
 struct Login {
     #[command(flatten)]
@@ -60,22 +72,25 @@ pub struct Psql {
 impl Psql {
     pub async fn run(self, context: &Context) -> Result<()> {
         let url = self.login.fetch(context).await?.url;
-        let failure = postgres_client("psql", &url).args(self.arguments).exec();
+        let failure = postgres_client("psql", &url)?.args(self.arguments).exec();
         Err(Error::internal(format_args!("run psql: {failure}")))
     }
 }
 
-/// A libpq program aimed at `url`, with the password kept out of the process list.
-pub fn postgres_client(program: &str, url: &str) -> Command {
+/// A libpq program aimed at `url`.
+pub fn postgres_client(program: &str, url: &str) -> Result<Command> {
     let mut command = Command::new(program);
-    let split = || {
-        let (credentials, place) = url.split_once('@')?;
-        let (user, password) = credentials.rsplit_once(':')?;
-        Some((format!("{user}@{place}"), password))
-    };
-    let (url, password) = split().unwrap_or((url.to_owned(), ""));
-    command.env("PGPASSWORD", password).arg("--dbname").arg(url);
-    command
+    aim(&mut command, PostgresUrl::parse(url)?, Driver::Libpq);
+    Ok(command)
+}
+
+/// Makes `url` the command's default place. Variables keep the password out of the list of
+/// processes, and an argument such as `-d` replaces only its own part of them.
+pub fn aim(command: &mut Command, url: PostgresUrl, driver: Driver) {
+    for name in OTHER_SERVERS {
+        command.env_remove(name);
+    }
+    command.envs(url.variables(driver));
 }
 
 #[derive(clap::Args)]

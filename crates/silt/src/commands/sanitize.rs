@@ -163,7 +163,7 @@ fn psql(url: &str, version: PostgresVersion, script: &str) -> Result<String> {
     let mut input = tempfile::tempfile()?;
     input.write_all(script.as_bytes())?;
     input.rewind()?;
-    let mut psql = postgres_client("psql", url);
+    let mut psql = postgres_client("psql", url)?;
     let options = superuser_options(version) + " -c lock_timeout=10s";
     psql.env("PGCLIENTENCODING", "SQL_ASCII").env("PGOPTIONS", options);
     psql.args(["--no-psqlrc", "--quiet", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1"]);

@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::json;
-use silt_api::{At, Client, UrlQuery};
+use silt_api::{At, Client, PostgresUrl, UrlQuery};
 use silt_base::{Context as _, Error, Result};
 use similar::TextDiff;
 
@@ -71,7 +71,7 @@ impl Side {
         let listing = match self.output_of("psql", url, &query).await {
             // The branch may have dropped the database that its URL names.
             Err(error) => self
-                .output_of("psql", &with_database(url, "postgres"), &query)
+                .output_of("psql", &with_database(url, "postgres")?, &query)
                 .await
                 .or(Err(error))?,
             listing => listing?,
@@ -89,7 +89,7 @@ impl Side {
         for (name, is_open, encoding) in &databases {
             if *is_open {
                 let (url, schema) = (
-                    with_database(url, name),
+                    with_database(url, name)?,
                     ["--schema-only", "--create", "--encoding", encoding],
                 );
                 text += &dump::essence(&self.output_of("pg_dump", &url, &schema).await?);
@@ -107,7 +107,7 @@ impl Side {
     }
 
     async fn output_of(&self, program: &str, url: &str, arguments: &[&str]) -> Result<Vec<u8>> {
-        let mut command = tokio::process::Command::from(postgres_client(program, url));
+        let mut command = tokio::process::Command::from(postgres_client(program, url)?);
         // The names of roles and databases have no encoding of their own, so none is converted.
         command.env("PGCLIENTENCODING", "SQL_ASCII");
         let output = command.args(arguments).stdin(Stdio::null()).output().await;
@@ -124,10 +124,9 @@ fn psql_arguments(sql: &str) -> [&str; 6] {
     ["--no-psqlrc", "--quiet", "--no-align", "--tuples-only", "--command", sql]
 }
 
-/// libpq takes the last `dbname` that a URL gives.
-fn with_database(url: &str, name: &str) -> String {
-    let separator = if url.contains('?') { '&' } else { '?' };
-    format!("{url}{separator}dbname={}", utf8_percent_encode(name, NON_ALPHANUMERIC))
+fn with_database(url: &str, name: &str) -> Result<String> {
+    let name = utf8_percent_encode(name, NON_ALPHANUMERIC).to_string();
+    Ok(PostgresUrl::parse(url)?.with_database(&name))
 }
 
 impl Diff {

@@ -10,18 +10,7 @@ use silt_base::{Error, Result};
 use tempfile::NamedTempFile;
 
 use super::trust::Trust;
-
-/// The variables of libpq that would lead to another server, or that hold its secrets.
-const OTHER_SERVERS: [&str; 8] = [
-    "PGHOSTADDR",
-    "PGSERVICE",
-    "PGSERVICEFILE",
-    "PGPASSFILE",
-    "PGSSLCERT",
-    "PGSSLKEY",
-    "PGSSLMODE",
-    "PGCHANNELBINDING",
-];
+use crate::commands::connect::aim;
 
 const NODE_AUTHORITIES: &str = "NODE_EXTRA_CA_CERTS";
 
@@ -37,9 +26,6 @@ pub fn give_only_the_fork(
     for name in own.filter(|name| name.as_encoded_bytes().starts_with(b"SILT_")) {
         command.env_remove(name);
     }
-    for name in OTHER_SERVERS {
-        command.env_remove(name);
-    }
     let url = PostgresUrl::parse(url)?;
     let (mut for_node, mut for_others) = (None, None);
     if let Some(Trust { pem, covers_gateways }) = trust.filter(|_| url.uses_tls()) {
@@ -53,7 +39,7 @@ pub fn give_only_the_fork(
     }
     let authority = for_others.as_ref().map(|file| file.path().to_string_lossy());
     command.env("DATABASE_URL", url.for_driver(driver, authority.as_deref()));
-    command.envs(url.variables(driver));
+    aim(command, url, driver);
     Ok(for_node.into_iter().chain(for_others).collect())
 }
 

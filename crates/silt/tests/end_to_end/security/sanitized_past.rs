@@ -317,7 +317,7 @@ async fn lasting_fork(cluster: &Cluster, name: &str) {
 
 /// A hook that runs `command` while `branch` has its turn.
 fn during(branch: &str, command: &str) -> String {
-    format!(r#"case "$*" in *.{branch}[:@]*) {command};; esac"#)
+    format!(r#"case "$PGUSER" in *.{branch}) {command};; esac"#)
 }
 
 #[tokio::test]

@@ -97,6 +97,52 @@ async fn the_github_action_touches_no_branch_that_it_did_not_make() {
 }
 
 #[tokio::test]
+async fn the_github_action_follows_inputs_that_change() {
+    let (cluster, variables) = demo_cluster().await;
+    let token = cluster.silt("token create --tenant demo --forks-only").await;
+    let action = async |action: &str, from: &str, ttl: &str| {
+        let mut script = Command::new(repository_file("integrations/github-action/branch.sh"));
+        script.env("SILT_URL", format!("{}/", variables[0].1)).env("SILT_TOKEN", &token);
+        script.envs([("ACTION", action), ("TENANT", "demo"), ("BRANCH", "pr-7")]);
+        script.env("GITHUB_OUTPUT", cluster.dir().join("outputs"));
+        run(script.envs([("FROM", from), ("TTL_SECONDS", ttl)])).await
+    };
+    let count = async || cluster.connect("demo/pr-7").await.rows("table reviews").await.len();
+    action("reset", "main", "600").await.success();
+    // The second parent has the name of the first, which is deleted.
+    for reviews in [1, 2] {
+        cluster.silt("branch delete demo/masked --if-exists").await;
+        cluster.silt("branch create demo/masked").await;
+        let masking = format!("delete from reviews where id > {reviews}");
+        cluster.connect("demo/masked").await.execute(&masking).await;
+        action("reset", "masked", "600").await.success();
+        assert_eq!(count().await, reviews);
+    }
+    action("reset", "masked", "86400").await.success();
+    let api = cluster.api().await;
+    let deadline = api.branch("demo", "pr-7").await.unwrap().expires_at.unwrap();
+    assert!(deadline.since(silt_api::Timestamp::now()).as_secs() > 80_000);
+
+    let refusal = action("create", "main", "600").await;
+    assert!(refusal.code == Some(1) && refusal.stdout.contains("fork of masked"), "{refusal:?}");
+    action("delete", "main", "600").await.success();
+    api.branch("demo", "pr-7").await.unwrap_err();
+}
+
+#[tokio::test]
+async fn psql_stays_on_its_branch_whatever_database_and_variables_it_is_given() {
+    let (cluster, _) = demo_cluster().await;
+    cluster.connect("demo/main").await.execute("create database reports").await;
+    let elsewhere = cluster.dir().to_str().unwrap();
+    for (choice, database) in [("-d reports", "reports"), ("reports", "reports"), ("", "app")] {
+        let mut psql = cluster.command(&format!("psql demo/main {choice} -XAtc"));
+        psql.envs([("PGHOST", elsewhere), ("PGUSER", "other"), ("PGDATABASE", "other")]);
+        psql.envs([("PGSERVICE", "other"), ("PGCLUSTER", &format!("15/{elsewhere}:1"))]);
+        assert_eq!(run(psql.arg("select current_database()")).await.success(), database);
+    }
+}
+
+#[tokio::test]
 async fn diff_shows_what_a_migration_changed() {
     let (cluster, _) = demo_cluster().await;
     cluster.silt("branch create demo/pr-7").await;
