@@ -195,9 +195,10 @@ impl Client {
         tenant: &str,
         branch: &str,
         request: &ReplaceBranch,
+        condition: ReplaceQuery,
     ) -> Result<Branch> {
         let path = ["tenants", tenant, "branches", branch, "replace"];
-        self.call(Method::POST, &path, json(request)).await
+        self.call(Method::POST, &path, |call| call.query(&condition).json(request)).await
     }
 
     pub async fn rotate_password(&self, tenant: &str, branch: &str) -> Result<Branch> {
@@ -258,6 +259,31 @@ impl Client {
     /// [`Client::delete_tenant`], with the choice to purge, and with the outcome.
     pub async fn remove_tenant(&self, tenant: &str, purge: bool) -> Result<Deletion> {
         self.call(Method::DELETE, &["tenants", tenant], query(&DeleteQuery { purge })).await
+    }
+
+    /// Fails with `Conflict` if the tenant has been used.
+    pub async fn delete_unused_tenant(
+        &self,
+        tenant: &str,
+        request: &DeleteIfUnused,
+    ) -> Result<Done> {
+        self.call(Method::POST, &["tenants", tenant, "delete-if-unused"], json(request)).await
+    }
+
+    /// `id` is that of [`Client::deleted_branches`].
+    pub async fn purge_deleted_branch(
+        &self,
+        tenant: &str,
+        branch: &str,
+        id: &str,
+    ) -> Result<Deletion> {
+        let path = ["tenants", tenant, "deleted-branches", branch, id];
+        self.call(Method::DELETE, &path, nothing).await
+    }
+
+    /// `id` is that of [`Client::deleted_tenants`].
+    pub async fn purge_deleted_tenant(&self, tenant: &str, id: &str) -> Result<Deletion> {
+        self.call(Method::DELETE, &["deleted-tenants", tenant, id], nothing).await
     }
 
     pub async fn deleted_branches(&self, tenant: &str) -> Result<Vec<Deleted>> {

@@ -135,6 +135,15 @@ pub struct ReplaceBranch {
     pub masked: bool,
 }
 
+/// When to replace a branch.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ReplaceQuery {
+    /// Only if the tenant has this id, and the branch has no ancestor, as a first `main` has none.
+    #[param(value_type = Option<String>)]
+    pub if_first_of: Option<silt_base::TenantId>,
+}
+
 /// Which of a branch's URLs to return.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

@@ -1,6 +1,7 @@
 //! Deleted branches and tenants that can still be brought back.
 
 use serde::{Deserialize, Serialize};
+use silt_base::TenantId;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Timestamp;
@@ -9,15 +10,24 @@ use super::Timestamp;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct DeleteQuery {
-    /// Deletes it for good, at once. If the name is not in use, purges what was deleted under it.
+    /// Deletes it for good, at once. What was deleted under the name before stays.
     #[serde(default)]
     pub purge: bool,
+}
+
+/// Deletes a tenant that nobody has used.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DeleteIfUnused {
+    /// Tells it from a later tenant of that name.
+    #[schema(value_type = String)]
+    pub id: TenantId,
 }
 
 /// The outcome of a deletion.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Deletion {
-    /// Until when it can be undeleted. Absent if it is gone for good.
+    /// Until when, at least, it can be undeleted. Absent if it is gone for good.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub purge_at: Option<Timestamp>,
 }

@@ -265,7 +265,7 @@ impl Branches {
                 match keep_as {
                     Some(name) => {
                         let previous_history =
-                            self.keep_old_state(transaction, &old, &name, end).await?;
+                            self.keep_old_state(transaction, &old, &name, end, now.own).await?;
                         eras.end(
                             new.start,
                             Some(PreviousHistory::of(&previous_history, &old)),
@@ -297,7 +297,10 @@ impl Branches {
             }
             change => {
                 let purge_at = match change {
-                    Some(Change::DeleteAndKeep { purge_at }) => Some(purge_at),
+                    // Only now can it be undeleted, however long the seal took.
+                    Some(Change::DeleteAndKeep { purge_at }) => {
+                        self.purge_time(&old.tenant, true).await?.max(Some(purge_at))
+                    }
                     _ => None,
                 };
                 delete_branch(transaction, &branch);
@@ -320,11 +323,13 @@ impl Branches {
         old: &Timeline,
         name: &str,
         end: TermLsn,
+        now: Timestamp,
     ) -> Result<Branch> {
         let reserved = transaction.get(&Branch::at(old.tenant.id, name)).await?;
         let reserved = reserved.ok_or_else(|| Error::internal("a reserved name has gone"))?;
         let timeline = self.fork_at_end(transaction, old, end).await?;
-        let previous_history = Branch { timeline, change: None, ..reserved };
+        let mut previous_history = Branch { timeline, change: None, ..reserved };
+        renew(transaction, &mut previous_history, now);
         put_branch(transaction, &previous_history);
         Ok(previous_history)
     }

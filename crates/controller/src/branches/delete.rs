@@ -5,7 +5,6 @@ use silt_base::{Error, ErrorKind, Result, TenantId};
 
 use super::change::record;
 use super::protection::check_unprotected;
-use super::undelete::Purge;
 use super::{BranchPath, Branches};
 use crate::history;
 use crate::rows::{
@@ -20,7 +19,7 @@ enum Reason {
 }
 
 impl Branches {
-    /// Returns until when it can be undeleted.
+    /// Deletes the branch that has the name. Returns until when, at least, it can be undeleted.
     pub async fn delete(
         &self,
         path: BranchPath<'_>,
@@ -76,10 +75,12 @@ impl Branches {
                 self.finish_change(path.tenant.facts.id, path.name).await.map(|()| purge_at)
             }
             Err(error) if purge && error.kind() == ErrorKind::NotFound => {
-                match self.purge_deleted(path, request).await? {
-                    Purge::Done => Ok(None),
-                    Purge::Overtaken => Box::pin(self.delete(path, purge, request)).await,
-                }
+                let deleted = self.kept_as(path, None).await?.ok_or(error)?;
+                request.caller.require_right_to_purge(&deleted.branch)?;
+                Err(Error::conflict(format_args!(
+                    "no branch is called {path} now. To purge one that was deleted under that name, \
+                     add its --id from `silt branch list --deleted`"
+                )))
             }
             Err(error) => Err(error),
         }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use silt_api::{CreateEmptyBranch, FIRST_BRANCH, ReplaceBranch, check_branch_name};
-use silt_base::{Error, Lsn, Result};
+use silt_base::{Error, Lsn, Result, TenantId};
 
 use super::change::record;
 use super::delete::record_deletion;
@@ -69,6 +69,7 @@ impl Branches {
         &self,
         path: BranchPath<'_>,
         wanted: &ReplaceBranch,
+        if_first_of: Option<TenantId>,
         request: RequestId,
     ) -> Result<Branch> {
         let with = BranchPath { name: &wanted.with, ..path };
@@ -80,6 +81,9 @@ impl Branches {
                 return Ok(());
             }
             let (branch, old) = self.open(&transaction, path).await?;
+            if if_first_of.is_some_and(|tenant| tenant != old.tenant.id || old.parent.is_some()) {
+                return Err(Error::conflict(format_args!("{path} has been replaced meanwhile")));
+            }
             Box::pin(self.check_replaceable(&branch, &old)).await?;
             let (other, timeline) = self.open(&transaction, with).await?;
             if other.has_superuser && !branch.has_superuser {

@@ -10,15 +10,6 @@ use crate::rows::{
     Row, Sanitizing, Timeline, TimelineRef, Transaction, Work,
 };
 
-/// Each takes up to eight writes, and etcd allows 128.
-const PURGES_PER_TRANSACTION: usize = 12;
-
-pub(super) enum Purge {
-    Done,
-    /// A branch has the name again, or another copy of the request has been answered.
-    Overtaken,
-}
-
 impl Branches {
     /// The branch comes back with its history and its URL, and with no time to live.
     pub async fn undelete(
@@ -37,10 +28,7 @@ impl Branches {
             }
             // A deletion that is still under way leaves its row when it finishes.
             self.finish_change(path.tenant.facts.id, path.name).await?;
-            let mut candidates = self.deleted_as(path).await?;
-            candidates
-                .retain(|it| wanted.id.as_ref().is_none_or(|id| *id == it.branch.id.to_string()));
-            let deleted = match candidates.iter().max_by_key(|deleted| deleted.deleted_at) {
+            let deleted = match self.kept_as(path, wanted.id.as_deref()).await? {
                 Some(last) => transaction.get(&last.key()).await?,
                 None => None,
             };
@@ -67,37 +55,27 @@ impl Branches {
         undelete.await
     }
 
-    /// Purges every branch that was deleted under this name. The transaction that takes the last
-    /// of them finds the name free, and writes the receipt.
-    pub(super) async fn purge_deleted(
+    /// Purges one deleted branch. A name alone would not do: once its branch is purged, a repeat
+    /// would find an earlier one under it.
+    pub async fn purge_deleted(
         &self,
         path: BranchPath<'_>,
+        id: &str,
         request: RequestId,
-    ) -> Result<Purge> {
-        let caller = request.caller;
-        let purge_some = |transaction| async move {
-            caller.reconfirm(&transaction, path.tenant).await?;
-            let is_repeat = Receipt::find(&transaction, request).await?.is_some();
-            if is_repeat || transaction.get(&path.key()).await?.is_some() {
-                return Ok(Some(Purge::Overtaken));
+    ) -> Result<()> {
+        let key = &DeletedBranch::starting(path.tenant.facts.id, &format!("{}/{id}", path.name));
+        let purge = self.rows.transact(|transaction| async move {
+            request.caller.reconfirm(&transaction, path.tenant).await?;
+            if Receipt::find(&transaction, request).await?.is_some() {
+                return Ok(());
             }
-            let all = self.deleted_as(path).await?;
-            if all.is_empty() {
-                return Err(path.not_found());
-            }
-            all.iter().try_for_each(|deleted| caller.require_right_to_purge(&deleted.branch))?;
-            for listed in all.iter().take(PURGES_PER_TRANSACTION) {
-                let Some(deleted) = transaction.get(&listed.key()).await? else { return Ok(None) };
-                purge(&transaction, &deleted, Some(caller)).await?;
-            }
-            let is_last = all.len() <= PURGES_PER_TRANSACTION;
-            Ok(is_last.then(|| transaction.put(&Receipt::new(request))).map(|()| Purge::Done))
-        };
-        loop {
-            if let Some(outcome) = self.rows.transact(purge_some).await? {
-                return Ok(outcome);
-            }
-        }
+            let deleted = transaction.get(key).await?.ok_or_else(|| {
+                Error::not_found(format_args!("there is no deleted branch {path} with that id"))
+            })?;
+            transaction.put(&Receipt::new(request));
+            purge(&transaction, &deleted, Some(request.caller)).await
+        });
+        purge.await
     }
 
     /// Purges a deleted branch whose time is up. It may since have come back and gone again.
@@ -139,10 +117,17 @@ impl Branches {
         purge.await
     }
 
-    /// The tenant's limit on branches bounds their number.
-    async fn deleted_as(&self, path: BranchPath<'_>) -> Result<Vec<DeletedBranch>> {
+    /// The last branch that was deleted under the name, and has that `id` if one is given.
+    pub(super) async fn kept_as(
+        &self,
+        path: BranchPath<'_>,
+        id: Option<&str>,
+    ) -> Result<Option<DeletedBranch>> {
         let prefix = format!("{}/", path.name);
-        self.rows.all(DeletedBranch::starting(path.tenant.facts.id, &prefix)).await
+        // The tenant's limit on branches bounds their number.
+        let mut all = self.rows.all(DeletedBranch::starting(path.tenant.facts.id, &prefix)).await?;
+        all.retain(|it| id.is_none_or(|id| id == it.branch.id.to_string()));
+        Ok(all.into_iter().max_by_key(|deleted| deleted.deleted_at))
     }
 }
 

@@ -1,8 +1,12 @@
-//! Deleted branches and tenants that can be brought back.
+//! Deleted branches and tenants that can be brought back, or purged.
 
 use axum::Json;
 use axum::extract::State;
-use silt_api::{Branch, Deleted, List, ListQuery, Tenant, UndeleteBranch, UndeleteTenant};
+use serde::Deserialize;
+use silt_api::{
+    Branch, Deleted, Deletion, List, ListQuery, Tenant, UndeleteBranch, UndeleteTenant,
+};
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::extract::{Body, BranchName, OnBranch, OnTenant, Operator, Path, Query, TenantName};
@@ -13,8 +17,17 @@ pub fn routes() -> Routes {
     Routes::new()
         .routes(routes!(list_deleted_branches))
         .routes(routes!(undelete_branch))
+        .routes(routes!(purge_deleted_branch))
         .routes(routes!(list_deleted_tenants))
         .routes(routes!(undelete_tenant))
+        .routes(routes!(purge_deleted_tenant))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct DeletedId {
+    /// As the list of deleted ones shows it.
+    id: String,
 }
 
 /// Lists the tenant's branches that can be undeleted.
@@ -48,6 +61,20 @@ async fn undelete_branch(
     Ok(Json(branches::show_to(&controller, on.call.caller, &on.tenant, branch)))
 }
 
+/// Purges a deleted branch, at once and for good.
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}/deleted-branches/{branch}/{id}",
+    tag = "branches", params(TenantName, BranchName, DeletedId),
+    responses((status = OK, body = Deletion)))]
+async fn purge_deleted_branch(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    Path(DeletedId { id }): Path<DeletedId>,
+) -> Reply<Deletion> {
+    let purge = || controller.branches.purge_deleted(on.path(), &id, on.call.request);
+    controller.rows.answer(on.call.request, purge).await?;
+    Ok(Json(Deletion::default()))
+}
+
 /// Lists the tenants that can be undeleted.
 #[utoipa::path(get, path = "/v1/deleted-tenants", tag = "tenants", params(ListQuery),
     responses((status = OK, body = List<Deleted>)))]
@@ -76,4 +103,18 @@ async fn undelete_tenant(
     let request = call.request.with_body(&wanted);
     let undelete = || controller.tenants.undelete(&named.tenant, &wanted, request);
     Ok(Json(tenants::show(controller.rows.answer(request, undelete).await?)))
+}
+
+/// Purges a deleted tenant, at once and for good.
+#[utoipa::path(delete, path = "/v1/deleted-tenants/{tenant}/{id}", tag = "tenants",
+    params(TenantName, DeletedId), responses((status = OK, body = Deletion)))]
+async fn purge_deleted_tenant(
+    State(controller): State<Shared>,
+    Operator(call): Operator,
+    Path(named): Path<TenantName>,
+    Path(DeletedId { id }): Path<DeletedId>,
+) -> Reply<Deletion> {
+    let purge = || controller.tenants.purge_deleted(&named.tenant, &id, call.request);
+    controller.rows.answer(call.request, purge).await?;
+    Ok(Json(Deletion::default()))
 }

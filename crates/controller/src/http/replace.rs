@@ -2,11 +2,11 @@
 
 use axum::Json;
 use axum::extract::State;
-use silt_api::{Branch, CreateEmptyBranch, ReplaceBranch};
+use silt_api::{Branch, CreateEmptyBranch, ReplaceBranch, ReplaceQuery};
 use utoipa_axum::routes;
 
 use super::branches::show_to;
-use super::extract::{Body, BranchName, OnBranch, TenantName};
+use super::extract::{Body, BranchName, OnBranch, Query, TenantName};
 use super::{Reply, Routes, Shared};
 
 pub fn routes() -> Routes {
@@ -34,16 +34,17 @@ async fn create_empty_branch(
 /// old state can be undeleted if it was ever protected. If the other was made empty, it is purged in
 /// the same step. Tokens for the one branch stay good only then, and only with `masked`. For operators.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/replace", tag = "branches",
-    params(TenantName, BranchName), request_body = ReplaceBranch,
+    params(TenantName, BranchName, ReplaceQuery), request_body = ReplaceBranch,
     responses((status = OK, body = Branch)))]
 async fn replace_branch(
     State(controller): State<Shared>,
     on: OnBranch,
+    Query(query): Query<ReplaceQuery>,
     Body(wanted): Body<ReplaceBranch>,
 ) -> Reply<Branch> {
     on.call.caller.require_operator()?;
     let request = on.call.request.with_body(&wanted);
-    let replace = || controller.branches.replace(on.path(), &wanted, request);
+    let replace = || controller.branches.replace(on.path(), &wanted, query.if_first_of, request);
     let branch = controller.rows.answer(request, replace).await?;
     Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
 }

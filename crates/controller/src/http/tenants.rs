@@ -3,8 +3,8 @@
 use axum::Json;
 use axum::extract::State;
 use silt_api::{
-    CreateTenant, DeleteQuery, Deletion, Done, List, ListQuery, SanitizingStep, Scrub, Storage,
-    Tenant, UpdateTenant,
+    CreateTenant, DeleteIfUnused, DeleteQuery, Deletion, Done, List, ListQuery, SanitizingStep,
+    Scrub, Storage, Tenant, UpdateTenant,
 };
 use utoipa_axum::routes;
 
@@ -17,6 +17,7 @@ pub fn routes() -> Routes {
     Routes::new()
         .routes(routes!(list_tenants, create_tenant))
         .routes(routes!(get_tenant, update_tenant, delete_tenant))
+        .routes(routes!(delete_unused_tenant))
         .routes(routes!(get_storage))
         .routes(routes!(scrub_tenant))
         .routes(routes!(evict_tenant))
@@ -90,6 +91,22 @@ async fn delete_tenant(
     let request = call.request.with_body(&query);
     let delete = || controller.tenants.delete(&named.tenant, query.purge, request);
     Ok(Json(Deletion { purge_at: controller.rows.answer(request, delete).await? }))
+}
+
+/// Deletes a tenant only if it has no branch but `main`, and that was never started or replaced.
+/// An import that fails ends with this.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/delete-if-unused", tag = "tenants",
+    params(TenantName), request_body = DeleteIfUnused, responses((status = OK, body = Done)))]
+async fn delete_unused_tenant(
+    State(controller): State<Shared>,
+    Operator(call): Operator,
+    Path(named): Path<TenantName>,
+    Body(wanted): Body<DeleteIfUnused>,
+) -> Reply<Done> {
+    let request = call.request.with_body(&wanted);
+    let delete = || controller.tenants.delete_if_unused(&named.tenant, wanted.id, request);
+    controller.rows.answer(request, delete).await?;
+    Ok(Json(Done {}))
 }
 
 /// Adds up what a tenant keeps in object storage.

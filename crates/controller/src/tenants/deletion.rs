@@ -7,8 +7,6 @@
 //! A tenant is undeleted only from such a row, and only until that is marked as being purged. So
 //! no branch is deleted of a tenant that can still come back.
 
-use std::ops::ControlFlow::{Break, Continue};
-
 use futures::TryStreamExt;
 use silt_api::{Timestamp, UndeleteTenant};
 use silt_base::{Error, Result, TenantId};
@@ -20,11 +18,9 @@ use crate::rows::{
 };
 
 const BRANCHES_AT_ONCE: usize = 64;
-/// Each takes four writes, and etcd allows 128.
-const PURGES_PER_TRANSACTION: usize = 24;
 
 impl Tenants {
-    /// Returns until when it can be undeleted.
+    /// Deletes the tenant that has the name. Returns until when, at least, it can be undeleted.
     pub async fn delete(
         &self,
         name: &str,
@@ -37,33 +33,19 @@ impl Tenants {
                 let purge_at = receipt.made.and_then(|time| time.parse().ok());
                 return Ok(Some((tenant.map(|tenant| tenant.facts), purge_at)));
             }
-            let Some(mut tenant) = tenant else { return Ok(None) };
-            let purge_at = match tenant.is_being_deleted {
-                _ if purge => None,
-                true => tenant.policy.purge_at,
-                false => tenant.purge_time_from_now(),
-            };
-            (tenant.is_being_deleted, tenant.policy.purge_at) = (true, purge_at);
-            transaction.put(&tenant);
-            transaction.put(&Work::FinishTenantDeletion(tenant.facts.clone()).backstop());
-            let made = purge_at.map(|time| time.to_string());
-            transaction.put(&Receipt { made, ..Receipt::new(request) });
-            let detail = purge_at.map_or("for good".into(), |time| format!("kept until {time}"));
-            tenant.audit(request, "tenant.delete").with_detail(detail).record(&transaction);
-            Ok(Some((Some(tenant.facts), purge_at)))
+            let Some(tenant) = tenant else { return Ok(None) };
+            let facts = tenant.facts.clone();
+            Ok(Some((Some(facts), record_deletion(&transaction, tenant, purge, request))))
         });
         match begin.await? {
             Some((Some(facts), purge_at)) => self.finish_deletion(&facts).await.map(|()| purge_at),
             Some((None, purge_at)) => Ok(purge_at),
-            None if purge => match self.mark_deleted(name, request).await? {
-                Some(marked) => {
-                    for facts in &marked {
-                        self.purge(facts).await?;
-                    }
-                    Ok(None)
-                }
-                None => Box::pin(self.delete(name, purge, request)).await,
-            },
+            None if purge && self.kept_as(name, None).await?.is_some() => {
+                Err(Error::conflict(format_args!(
+                    "no tenant is called {name} now. To purge one that was deleted under that name, \
+                     add its --id from `silt tenant list --deleted`"
+                )))
+            }
             None => Err(Tenant::not_found(name)),
         }
     }
@@ -87,8 +69,10 @@ impl Tenants {
             };
             transaction.delete(tenant.key());
             match purge_at {
-                Some(purge_at) => {
+                Some(promised) => {
+                    // Only now can it be undeleted, however long the fences took.
                     let deleted_at = Timestamp::now();
+                    let purge_at = promised.max(deleted_at + tenant.policy.undelete_window);
                     let row =
                         DeletedTenant { deleted_at, purge_at, is_being_purged: false, tenant };
                     transaction.put(&row.purge_task());
@@ -115,12 +99,7 @@ impl Tenants {
                 (None, Some(other)) => return Err(taken(&other)),
                 (None, None) => {}
             }
-            let mut candidates = self.deleted_as(name).await?;
-            candidates.retain(|it| {
-                let is_wanted = |id: &String| *id == it.tenant.facts.id.to_string();
-                !it.is_being_purged && wanted.id.as_ref().is_none_or(is_wanted)
-            });
-            let deleted = match candidates.iter().max_by_key(|deleted| deleted.deleted_at) {
+            let deleted = match self.kept_as(name, wanted.id.as_deref()).await? {
                 Some(last) => transaction.get(&last.key()).await?,
                 None => None,
             };
@@ -140,41 +119,27 @@ impl Tenants {
         undelete.await
     }
 
-    /// Marks for purging every tenant that was deleted under this name, and returns them. The
-    /// transaction that marks the last of them finds the name free, and writes the receipt.
-    ///
-    /// Returns `None` if a tenant has the name again, or another copy of the request was answered.
-    async fn mark_deleted(
-        &self,
-        name: &str,
-        request: RequestId,
-    ) -> Result<Option<Vec<TenantFacts>>> {
-        let mark_some = |transaction| async move {
-            let is_repeat = Receipt::find(&transaction, request).await?.is_some();
-            if is_repeat || transaction.get(&Tenant::at(name)).await?.is_some() {
-                return Ok(Break(None));
-            }
-            let all = self.deleted_as(name).await?;
-            if all.is_empty() {
-                return Err(Tenant::not_found(name));
-            }
-            let mut unmarked = all.iter().filter(|deleted| !deleted.is_being_purged);
-            for listed in unmarked.by_ref().take(PURGES_PER_TRANSACTION) {
-                match transaction.get(&listed.key()).await? {
-                    Some(deleted) => mark(&transaction, deleted, Some(request.caller)),
-                    None => return Ok(Continue(())),
+    /// Purges one deleted tenant. A name alone would not do: once its tenant is purged, a repeat
+    /// would find an earlier one under it.
+    pub async fn purge_deleted(&self, name: &str, id: &str, request: RequestId) -> Result<()> {
+        let key = &DeletedTenant::starting(&format!("{name}/{id}"));
+        let begin = self.rows.transact(|transaction| async move {
+            let deleted = transaction.get(key).await?;
+            let facts = deleted.as_ref().map(|it| it.tenant.facts.clone());
+            if Receipt::find(&transaction, request).await?.is_none() {
+                let deleted = deleted.ok_or_else(|| {
+                    Error::not_found(format_args!("there is no deleted tenant {name} with that id"))
+                })?;
+                if !deleted.is_being_purged {
+                    mark(&transaction, deleted, Some(request.caller));
                 }
+                transaction.put(&Receipt::new(request));
             }
-            if unmarked.next().is_some() {
-                return Ok(Continue(()));
-            }
-            transaction.put(&Receipt::new(request));
-            Ok(Break(Some(all.into_iter().map(|deleted| deleted.tenant.facts).collect())))
-        };
-        loop {
-            if let Break(marked) = self.rows.transact(mark_some).await? {
-                return Ok(marked);
-            }
+            Ok(facts)
+        });
+        match begin.await? {
+            Some(facts) => self.purge(&facts).await,
+            None => Ok(()),
         }
     }
 
@@ -187,6 +152,14 @@ impl Tenants {
             let (clock, window) = (self.rows.clock(), deleted.tenant.policy.undelete_window);
             if deleted.is_being_purged || !clock.is_purge_due(deleted_at, purge_at, window)? {
                 return Ok(deleted.is_being_purged);
+            }
+            // It cannot be undeleted while the deletion of a namesake waits, so its window begins anew.
+            let namesake = transaction.get(&Tenant::at(&facts.name)).await?;
+            if namesake.is_some_and(|it| it.is_being_deleted) {
+                let prolonged = DeletedTenant { purge_at: Timestamp::now() + window, ..deleted };
+                transaction.put(&prolonged.purge_task());
+                transaction.put(&prolonged);
+                return Ok(false);
             }
             mark(&transaction, deleted, None);
             Ok(true)
@@ -218,9 +191,36 @@ impl Tenants {
         self.branches.purge_all_deleted(tenant).await
     }
 
-    async fn deleted_as(&self, name: &str) -> Result<Vec<DeletedTenant>> {
-        self.rows.all(DeletedTenant::starting(&format!("{name}/"))).await
+    /// The last tenant of that name, and of that `id` if given, that can be undeleted.
+    async fn kept_as(&self, name: &str, id: Option<&str>) -> Result<Option<DeletedTenant>> {
+        let mut all = self.rows.all(DeletedTenant::starting(&format!("{name}/"))).await?;
+        all.retain(|it| {
+            !it.is_being_purged && id.is_none_or(|id| id == it.tenant.facts.id.to_string())
+        });
+        Ok(all.into_iter().max_by_key(|deleted| deleted.deleted_at))
     }
+}
+
+/// Takes step 1. Returns until when, at least, the tenant is kept.
+pub(super) fn record_deletion(
+    transaction: &Transaction,
+    mut tenant: Tenant,
+    purge: bool,
+    request: RequestId,
+) -> Option<Timestamp> {
+    let purge_at = match tenant.is_being_deleted {
+        _ if purge => None,
+        true => tenant.policy.purge_at,
+        false => tenant.purge_time_from_now(),
+    };
+    (tenant.is_being_deleted, tenant.policy.purge_at) = (true, purge_at);
+    transaction.put(&tenant);
+    transaction.put(&Work::FinishTenantDeletion(tenant.facts.clone()).backstop());
+    let made = purge_at.map(|time| time.to_string());
+    transaction.put(&Receipt { made, ..Receipt::new(request) });
+    let detail = purge_at.map_or("for good".into(), |time| format!("kept until {time}"));
+    tenant.audit(request, "tenant.delete").with_detail(detail).record(transaction);
+    purge_at
 }
 
 fn mark(transaction: &Transaction, deleted: DeletedTenant, caller: Option<Caller>) {

@@ -2,6 +2,7 @@
 
 mod deletion;
 mod empty_images;
+mod unused;
 
 use std::sync::Arc;
 use std::time::Duration;

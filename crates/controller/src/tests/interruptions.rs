@@ -14,10 +14,11 @@ use silt_base::{
 use silt_wire::Role;
 
 use super::fixture::{Fixture, START, heartbeat, kind, name};
+use crate::Controller;
 use crate::branches::BranchPath;
 use crate::rows::{
     Branch, Compute, DeletedBranch, DeletedTenant, Holder, Image, Key, Lane, Pin, RequestId, Slot,
-    Task, Timeline, Work,
+    Task, Tenant, Timeline, Work,
 };
 use crate::tenants::Origin;
 
@@ -46,13 +47,23 @@ impl Fixture {
         self.controller.branches.create(&self.tenant, &wanted, request()).await.unwrap()
     }
 
-    async fn add_deleted_branch(&self, name: &str) {
+    /// Returns its id.
+    async fn add_deleted_branch(&self, name: &str) -> String {
         let branches = &self.controller.branches;
-        self.fork(name).await;
+        let id = self.fork(name).await.id;
         for is_protected in [true, false] {
             branches.set_protected(self.path(name), is_protected, request()).await.unwrap();
         }
         branches.delete(self.path(name), false, request()).await.unwrap().unwrap();
+        id.to_string()
+    }
+
+    /// Returns its id.
+    async fn add_deleted_tenant(&self, name: &str) -> String {
+        self.add_tenant(name).await;
+        let id = self.controller.tenants.get(name).await.unwrap().facts.id;
+        self.controller.tenants.delete(name, false, request()).await.unwrap();
+        id.to_string()
     }
 
     async fn add_tenant(&self, name: &str) {
@@ -97,9 +108,10 @@ async fn the_repeat_of_a_purge_that_was_cut_short_spares_the_next_tenant() {
     tenants.delete("shop", false, request()).await.unwrap();
     let key = DeletedTenant::at(&fixture.tenant.facts);
     let is_marked = async || rows.get(&key).await.unwrap().is_none_or(|it| it.is_being_purged);
-    cut_short(tenants.delete("shop", true, purge), is_marked).await;
+    let id = &fixture.tenant.facts.id.to_string();
+    cut_short(tenants.purge_deleted("shop", id, purge), is_marked).await;
     fixture.add_tenant("shop").await;
-    tenants.delete("shop", true, purge).await.unwrap();
+    tenants.purge_deleted("shop", id, purge).await.unwrap();
     tenants.get("shop").await.unwrap();
 }
 
@@ -108,48 +120,68 @@ async fn the_repeat_of_a_purge_that_was_cut_short_spares_the_next_branch() {
     let fixture = Fixture::new().await;
     let (branches, rows) = (&fixture.controller.branches, &fixture.controller.rows);
     let (path, purge) = (fixture.path("work"), request());
-    fixture.add_deleted_branch("work").await;
+    let id = &fixture.add_deleted_branch("work").await;
     let is_gone = async || rows.first(&Key::<DeletedBranch>::all()).await.unwrap().is_none();
-    cut_short(branches.delete(path, true, purge), is_gone).await;
+    cut_short(branches.purge_deleted(path, id, purge), is_gone).await;
     fixture.fork("work").await;
-    branches.delete(path, true, purge).await.unwrap();
+    branches.purge_deleted(path, id, purge).await.unwrap();
     branches.get(path).await.unwrap();
 }
 
 #[tokio::test]
-async fn a_purge_takes_more_namesakes_than_fit_one_transaction() {
+async fn a_purge_takes_only_the_namesake_with_its_id() {
     let fixture = Fixture::new().await;
-    let controller = &fixture.controller;
-    for _ in 0..45 {
-        fixture.add_deleted_branch("work").await;
-        fixture.add_tenant("other").await;
-        controller.tenants.delete("other", false, request()).await.unwrap();
+    let Controller { branches, tenants, rows, .. } = &fixture.controller;
+    let add = async || {
+        (fixture.add_deleted_branch("work").await, fixture.add_deleted_tenant("other").await)
+    };
+    let (purged, kept) = (add().await, add().await);
+    for outcome in [None, Some(ErrorKind::NotFound)] {
+        let path = fixture.path("work");
+        assert_eq!(kind(branches.purge_deleted(path, &purged.0, request()).await), outcome);
+        assert_eq!(kind(tenants.purge_deleted("other", &purged.1, request()).await), outcome);
     }
-    controller.branches.delete(fixture.path("work"), true, request()).await.unwrap();
-    controller.tenants.delete("other", true, request()).await.unwrap();
-    assert!(controller.rows.first(&Key::<DeletedBranch>::all()).await.unwrap().is_none());
-    assert!(controller.rows.first(&Key::<DeletedTenant>::all()).await.unwrap().is_none());
+    let left = rows.all(Key::<DeletedBranch>::all()).await.unwrap();
+    assert_eq!(Vec::from_iter(left.iter().map(|it| it.branch.id.to_string())), [kept.0]);
+    let left = rows.all(Key::<DeletedTenant>::all()).await.unwrap();
+    assert_eq!(Vec::from_iter(left.iter().map(|it| it.tenant.facts.id.to_string())), [kept.1]);
+}
+
+#[tokio::test]
+async fn a_deleted_tenant_is_kept_while_the_deletion_of_a_namesake_holds_its_name() {
+    let fixture = Fixture::new().await;
+    let Controller { tenants, rows, .. } = &fixture.controller;
+    tenants.delete("shop", false, request()).await.unwrap();
+    let mut due = rows.get(&DeletedTenant::at(&fixture.tenant.facts)).await.unwrap().unwrap();
+    (due.purge_at, due.tenant.policy.undelete_window) = (due.deleted_at, Duration::ZERO);
+    fixture.put(&due).await;
+    fixture.add_tenant("shop").await;
+    fixture.put(&Tenant { is_being_deleted: true, ..tenants.get("shop").await.unwrap() }).await;
+
+    tenants.purge(&fixture.tenant.facts).await.unwrap();
+    tenants.delete("shop", true, request()).await.unwrap();
+    tenants.undelete("shop", &Default::default(), request()).await.unwrap();
 }
 
 /// The purge reads its rows while the undelete's commit is on its way to the disk.
 #[tokio::test]
-async fn nothing_outlives_a_purge_that_races_an_undelete() {
+async fn of_a_purge_and_an_undelete_that_race_exactly_one_succeeds() {
     let fixture = Fixture::new().await;
     let (branches, tenants) = (&fixture.controller.branches, &fixture.controller.tenants);
     for turn in 0..20 {
         let name = &format!("name-{turn}");
-        fixture.add_deleted_branch(name).await;
+        let id = &fixture.add_deleted_branch(name).await;
         let (path, wanted) = (fixture.path(name), Default::default());
         let undelete = branches.undelete(path, &wanted, request());
-        tokio::join!(biased; undelete, branches.delete(path, true, request())).1.unwrap();
-        assert_eq!(kind(branches.get(path).await), Some(ErrorKind::NotFound));
+        let (back, purged) =
+            tokio::join!(biased; undelete, branches.purge_deleted(path, id, request()));
+        assert_eq!([back.is_ok(), branches.get(path).await.is_ok()], [purged.is_err(); 2]);
 
-        fixture.add_tenant(name).await;
-        tenants.delete(name, false, request()).await.unwrap();
-        let wanted = Default::default();
+        let (id, wanted) = (&fixture.add_deleted_tenant(name).await, Default::default());
         let undelete = tenants.undelete(name, &wanted, request());
-        tokio::join!(biased; undelete, tenants.delete(name, true, request())).1.unwrap();
-        assert_eq!(kind(tenants.get(name).await), Some(ErrorKind::NotFound));
+        let (back, purged) =
+            tokio::join!(biased; undelete, tenants.purge_deleted(name, id, request()));
+        assert_eq!([back.is_ok(), tenants.get(name).await.is_ok()], [purged.is_err(); 2]);
     }
 }
 

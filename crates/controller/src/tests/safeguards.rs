@@ -37,10 +37,11 @@ async fn a_branch_is_kept_if_it_lived_an_hour_with_no_time_to_live_even_if_it_th
 #[tokio::test]
 async fn a_deleted_tenant_keeps_its_history_window_until_it_is_purged() {
     let Fixture { controller, tenant, main, .. } = &Fixture::new().await;
-    for (purge, window) in [(false, tenant.history), (true, Duration::ZERO)] {
-        controller.tenants.delete("shop", purge, request()).await.unwrap();
-        assert_eq!(history::window(&controller.rows, main).await.unwrap(), window);
-    }
+    controller.tenants.delete("shop", false, request()).await.unwrap();
+    assert_eq!(history::window(&controller.rows, main).await.unwrap(), tenant.history);
+    let id = tenant.facts.id.to_string();
+    controller.tenants.purge_deleted("shop", &id, request()).await.unwrap();
+    assert_eq!(history::window(&controller.rows, main).await.unwrap(), Duration::ZERO);
 }
 
 #[tokio::test]
@@ -80,15 +81,15 @@ async fn the_repeat_of_a_purge_spares_a_later_branch_of_that_name() {
     let Fixture { controller, tenant, .. } = &Fixture::new().await;
     let (branches, path) = (&controller.branches, BranchPath { tenant, name: "work" });
     let fork = CreateBranch::fork("work", FIRST_BRANCH);
-    branches.create(tenant, &fork, request()).await.unwrap();
+    let id = &branches.create(tenant, &fork, request()).await.unwrap().id.to_string();
     for is_protected in [true, false] {
         branches.set_protected(path, is_protected, request()).await.unwrap();
     }
     branches.delete(path, false, request()).await.unwrap().unwrap();
     let purge = request();
-    branches.delete(path, true, purge).await.unwrap();
+    branches.purge_deleted(path, id, purge).await.unwrap();
     branches.create(tenant, &fork, request()).await.unwrap();
-    branches.delete(path, true, purge).await.unwrap();
+    branches.purge_deleted(path, id, purge).await.unwrap();
     branches.get(path).await.unwrap();
 }
 

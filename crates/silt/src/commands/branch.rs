@@ -53,9 +53,12 @@ day. Any other is gone at once.")]
         /// Succeed also if there is no such branch
         #[arg(long)]
         if_exists: bool,
-        /// Delete it for good, at once; or, if there is none, what was deleted under this name
+        /// Delete it for good, at once
         #[arg(long)]
         purge: bool,
+        /// Purge one that was deleted before, as `silt branch list --deleted` shows it
+        #[arg(long, requires = "purge")]
+        id: Option<String>,
         /// Wait for standard input to close first; `silt run` leaves such a command as its watcher
         #[arg(long, hide = true)]
         after_input: bool,
@@ -152,11 +155,15 @@ impl Command {
                 let branches = client.all_branches(&tenant, "").await?;
                 output.show(&json!({ "branches": branches }), tree(&branches))
             }
-            Self::Delete { path, if_exists, purge, after_input } => {
+            Self::Delete { path, if_exists, purge, id, after_input } => {
                 if after_input {
                     return super::run::watch(&client, &path).await;
                 }
-                match client.remove_branch(&path.tenant, &path.branch, purge).await {
+                let outcome = match id {
+                    Some(id) => client.purge_deleted_branch(&path.tenant, &path.branch, &id).await,
+                    None => client.remove_branch(&path.tenant, &path.branch, purge).await,
+                };
+                match outcome {
                     Err(error) if if_exists && error.kind() == ErrorKind::NotFound => {
                         output.done(format_args!("There is no {path}."))
                     }

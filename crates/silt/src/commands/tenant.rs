@@ -62,9 +62,12 @@ pub enum Command {
     /// Delete a tenant with all its branches, even protected ones; it can be undeleted for a day
     Delete {
         name: String,
-        /// Delete it for good, at once; or, if there is none, what was deleted under this name
+        /// Delete it for good, at once
         #[arg(long)]
         purge: bool,
+        /// Purge one that was deleted before, as `silt tenant list --deleted` shows it
+        #[arg(long, requires = "purge")]
+        id: Option<String>,
     },
     /// Bring back a deleted tenant, with its branches, history, URLs and tokens
     Undelete {
@@ -143,8 +146,12 @@ impl Command {
                 let tenant = client.update_tenant(&name, &request).await?;
                 output.show(&tenant, listing(std::slice::from_ref(&tenant)))
             }
-            Self::Delete { name, purge } => {
-                show_deletion(output, "tenant", &name, client.remove_tenant(&name, purge).await?)
+            Self::Delete { name, purge, id } => {
+                let outcome = match id {
+                    Some(id) => client.purge_deleted_tenant(&name, &id).await,
+                    None => client.remove_tenant(&name, purge).await,
+                };
+                show_deletion(output, "tenant", &name, outcome?)
             }
             Self::Undelete { name, id } => {
                 let tenant = client.undelete_tenant(&name, &UndeleteTenant { id }).await?;

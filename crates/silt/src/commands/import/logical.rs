@@ -4,8 +4,11 @@ use std::num::NonZeroUsize;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
-use silt_api::{Client, CreateTenant, FIRST_BRANCH, ReplaceBranch, StopCompute, Tenant};
-use silt_base::{Context, Error, PostgresVersion, Result};
+use silt_api::{
+    Client, CreateTenant, DeleteIfUnused, FIRST_BRANCH, ReplaceBranch, ReplaceQuery, StopCompute,
+    Tenant,
+};
+use silt_base::{Context, Error, PostgresVersion, Result, TenantId};
 use silt_logical::{Masking, MaskingKey, Plan, Rules, Server, Snapshot};
 
 use super::staging::on_empty_branch;
@@ -60,16 +63,19 @@ impl Options {
         if self.refresh {
             let tenant = client.tenant(&wanted.name).await?;
             let (plan, _) = stop.interrupt(self.plan(source, Some(tenant.postgres))).await?;
-            return self.copy(client, &tenant.name, plan, stop).await.and(Ok(tenant));
+            return self.copy(client, &tenant.name, None, plan, stop).await.and(Ok(tenant));
         }
         let (plan, version) = stop.interrupt(self.plan(source, self.postgres)).await?;
         let tenant =
             client.create_tenant(&CreateTenant { postgres: Some(version), ..wanted }).await?;
-        let copied = self.copy(client, &tenant.name, plan, stop).await;
+        // This command may stand still for any time, so it acts only on the `main` that it has made.
+        let id = tenant.id;
+        let copied = self.copy(client, &tenant.name, Some(id), plan, stop).await;
         if copied.is_err()
-            && let Err(error) = client.remove_tenant(&tenant.name, false).await
+            && let Err(error) =
+                client.delete_unused_tenant(&tenant.name, &DeleteIfUnused { id }).await
         {
-            eprintln!("warning: the tenant {} could not be deleted again: {error}", tenant.name);
+            eprintln!("warning: the tenant {} was not deleted again: {error}", tenant.name);
         }
         copied.and(Ok(tenant))
     }
@@ -95,6 +101,7 @@ impl Options {
         &self,
         client: &Client,
         tenant: &str,
+        if_first_of: Option<TenantId>,
         mut plan: Plan,
         stop: &mut StopRequests,
     ) -> Result<()> {
@@ -117,7 +124,8 @@ impl Options {
             // Only a clean stop saves the rows of unlogged tables.
             client.stop_compute(tenant, branch, StopCompute::default()).await?;
             let wanted = ReplaceBranch { with: branch.into(), masked: self.masking.is_some() };
-            client.replace_branch(tenant, FIRST_BRANCH, &wanted).await.map(drop)
+            let condition = ReplaceQuery { if_first_of };
+            client.replace_branch(tenant, FIRST_BRANCH, &wanted, condition).await.map(drop)
         });
         load.await
     }

@@ -165,7 +165,7 @@ async fn tokens_see_a_load_only_once_it_is_whole() {
 
     let ci = token("--forks-only --from masked").await;
     let wanted = silt_api::ReplaceBranch { with: "load".into(), masked: true };
-    shop.api.replace_branch("shop", "masked", &wanted).await.unwrap();
+    shop.api.replace_branch("shop", "masked", &wanted, Default::default()).await.unwrap();
     ci.create_branch("shop", &CreateBranch::fork("pr", "masked")).await.unwrap();
 }
 
@@ -175,7 +175,7 @@ async fn a_token_for_one_branch_does_not_follow_it_to_another_branch_s_data() {
     shop.fork("masked", "main", None).await.unwrap();
     let ci = shop.api.with_token(Some(&shop.token("--forks-only --from masked").await));
     let wanted = silt_api::ReplaceBranch { with: "main".into(), masked: true };
-    shop.api.replace_branch("shop", "masked", &wanted).await.unwrap();
+    shop.api.replace_branch("shop", "masked", &wanted, Default::default()).await.unwrap();
     let forked = ci.create_branch("shop", &CreateBranch::fork("x", "masked")).await;
     assert_fails(forked, Denied, "replaced");
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use silt_api::{CreateTenant, RestoreBranch, UpdateBranch};
+use silt_api::{CreateTenant, RestoreBranch, Timestamp, UpdateBranch};
 use silt_base::ErrorKind::{Conflict, Denied, NotFound};
 use silt_testkit::{Session, until};
 
@@ -52,7 +52,15 @@ async fn main_comes_back_with_its_history_whatever_a_tenant_s_token_does() {
     }
     assert!(open.try_rows("insert into steps values (5)").await.is_err());
     assert!(Session::try_connect(&url).await.is_err());
-    assert_eq!(shop.api.deleted_branches("shop").await.unwrap().len(), 2);
+    let deleted = shop.api.deleted_branches("shop").await.unwrap();
+    assert_eq!(deleted.len(), 2);
+    for it in deleted {
+        assert_fails(
+            thief.purge_deleted_branch("shop", &it.name, &it.id).await,
+            Denied,
+            "operator",
+        );
+    }
 
     for branch in ["main", "latest"] {
         shop.cluster.silt(&format!("branch undelete shop/{branch}")).await;
@@ -77,9 +85,11 @@ async fn the_space_returns_with_a_purge_or_when_the_time_is_up() {
     shop.write("staging", 1).await;
     shop.api.cleanup("shop", "staging").await.unwrap();
     shop.cluster.silt("branch protect shop/staging").await;
-    for line in ["unprotect shop/staging", "delete shop/staging", "delete shop/staging --purge"] {
+    for line in ["unprotect shop/staging", "delete shop/staging"] {
         shop.cluster.silt(&format!("branch {line}")).await;
     }
+    let id = &shop.api.deleted_branches("shop").await.unwrap()[0].id;
+    shop.cluster.silt(&format!("branch delete shop/staging --purge --id {id}")).await;
     assert_fails(undelete("staging").await, NotFound, "no deleted branch");
 
     shop.cluster.silt("tenant update shop --undelete-window 1s").await;
@@ -122,4 +132,59 @@ async fn a_deleted_tenant_comes_back_whole_until_it_is_purged() {
     shop.cluster.silt("tenant delete shop").await;
     until("all is reclaimed", async || shop.objects().is_empty()).await;
     assert!(shop.cluster.try_silt("tenant undelete shop").await.failure().contains("no deleted"));
+}
+
+#[tokio::test]
+async fn a_repeated_purge_spares_what_was_deleted_under_the_name_before() {
+    let shop = Shop::start().await;
+    shop.fork("work", "main", None).await.unwrap();
+    shop.write("work", 1).await;
+    for line in ["branch protect shop/work", "branch unprotect shop/work"] {
+        shop.cluster.silt(line).await;
+    }
+    for (kind, name) in [("branch", "shop/work"), ("tenant", "shop")] {
+        for verb in ["delete", "create", "delete --purge"] {
+            shop.cluster.silt(&format!("{kind} {verb} {name}")).await;
+        }
+        let refusal = shop.cluster.try_silt(&format!("{kind} delete --purge {name}")).await;
+        assert!(refusal.failure().contains("--id"));
+        shop.cluster.silt(&format!("{kind} undelete {name}")).await;
+        assert_eq!(shop.steps("work").await, "1");
+    }
+}
+
+#[tokio::test]
+async fn what_a_change_keeps_gets_its_whole_time_however_long_the_change_waited() {
+    let shop = Shop::start().await;
+    let first = shop.write("main", 1).await;
+    shop.cluster.create_tenant("whole").await.execute("create table kept ()").await;
+    for line in ["create shop/mortal --ttl 1h", "create shop/work", "protect shop/work"] {
+        shop.cluster.silt(&format!("branch {line}")).await;
+    }
+    shop.cluster.silt("branch unprotect shop/work").await;
+    tokio::join!(shop.write("work", 2), shop.write("mortal", 2));
+
+    let away = ["acceptor-2", "acceptor-3"];
+    away.iter().for_each(|node| shop.cluster.pause_node(node));
+    let restore = RestoreBranch { at: first.into(), keep_as: Some("keeper".into()) };
+    let changes = async {
+        tokio::try_join!(
+            shop.api.remove_tenant("whole", false),
+            shop.api.remove_branch("shop", "work", false),
+            shop.api.restore_branch("shop", "mortal", &restore),
+        )
+    };
+    let outage = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let end = Timestamp::now();
+        away.iter().for_each(|node| shop.cluster.resume_node(node));
+        end
+    };
+    let (changes, end) = tokio::join!(changes, outage);
+    changes.unwrap();
+
+    let hours = |count| end + Duration::from_hours(count);
+    assert!(shop.api.deleted_tenants("").await.unwrap()[0].purge_at >= hours(24));
+    assert!(shop.api.deleted_branches("shop").await.unwrap()[0].purge_at >= hours(24));
+    assert!(shop.api.branch("shop", "keeper").await.unwrap().expires_at >= Some(hours(1)));
 }

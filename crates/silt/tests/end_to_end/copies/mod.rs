@@ -1,7 +1,9 @@
 //! Imports over SQL, from a server that gives us no more than a hosted one would.
 
 mod contents;
+mod first_import;
 mod masking;
+mod poolers;
 mod refreshing;
 
 use silt_postgres::Stock;

@@ -118,7 +118,7 @@ async fn the_replacement_itself_takes_the_load_out_of_the_past_of_main() {
     load.execute("insert into items values (2)").await;
 
     let wanted = silt_api::ReplaceBranch { with: "load".into(), masked: false };
-    api.replace_branch("shop", "main", &wanted).await.unwrap();
+    api.replace_branch("shop", "main", &wanted, Default::default()).await.unwrap();
     let refusal =
         cluster.try_silt(&format!("branch create shop/half --at {midway}")).await.failure();
     assert!(refusal.contains("not kept"), "{refusal}");
@@ -135,6 +135,11 @@ async fn a_fork_in_which_app_is_a_superuser_cannot_replace_main() {
         cluster.silt(line).await;
     }
     let wanted = silt_api::ReplaceBranch { with: "pr".into(), masked: false };
-    let refusal = cluster.api().await.replace_branch("shop", "main", &wanted).await.unwrap_err();
+    let refusal = cluster
+        .api()
+        .await
+        .replace_branch("shop", "main", &wanted, Default::default())
+        .await
+        .unwrap_err();
     assert!(refusal.to_string().contains("is a superuser"), "{refusal}");
 }
