@@ -6,7 +6,7 @@ VERSIONED := package(silt-postgres) and kind(test) and not binary(replay_fuzz) a
 # These tests fail for an ordinary user, so nextest leaves them out and counts them as skipped.
 UNRUNNABLE := $(if $(filter 0,$(shell id -u)),none(),test(/_needs_root$$/))
 
-.PHONY: demo build package check test test-newest test-distributed conformance promises rolling-upgrade fuzz planted-bugs lint setup setup-tests test-programs
+.PHONY: demo build package check test test-newest test-distributed conformance promises rolling-upgrade fuzz planted-bugs open-bugs lint setup setup-tests test-programs
 
 demo: build ## Start a local cluster and show a pull-request run
 	scripts/demo.sh
@@ -47,11 +47,17 @@ fuzz: test-programs ## Run random SQL, forks and kills in step with stock Postgr
 planted-bugs: test-programs ## Plant known bugs, and see that the check of the promises and the fuzzer notice; takes JOBS=3
 	scripts/planted-bugs.sh
 
+open-bugs: setup-tests ## Run the scripts of the README's known issues, and expect each to fail; takes ONLY=names and JOBS=3
+	cargo build --release --locked --package silt --package silt-test-s3
+	SILT_BIN=$(abspath $(or $(CARGO_TARGET_DIR),target))/release/silt scripts/open-bugs/run.py $(if $(JOBS),--jobs $(JOBS)) $(ONLY)
+
 lint: setup-tests ## Check the formatting, and run the linters and the type checker
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- --deny warnings
 	flake8 --max-line-length 120 scripts/plot.py scripts/record-release.py crates/silt/tests/end_to_end/tls
-	mypy --strict --cache-dir target/mypy scripts/plot.py scripts/record-release.py
+	flake8 --config scripts/open-bugs/.flake8 scripts/open-bugs
+	mypy --strict --cache-dir target/mypy scripts/plot.py scripts/record-release.py scripts/open-bugs/run.py
+	scripts/open-bugs/run.py --check
 	shellcheck --severity warning scripts/far.sh scripts/package.sh
 	cc -Wall -Wextra -Werror -fsyntax-only scripts/far.c
 
