@@ -217,8 +217,10 @@ pub fn read_profile_prefix(tenant: TenantId, timeline: TimelineId) -> Path {
 }
 
 pub fn first_members_prefix(tenant: TenantId) -> Path {
-    Path::from(format!("first-members/{tenant}"))
+    Path::from(format!("{FIRST_MEMBERS}/{tenant}"))
 }
+
+pub const FIRST_MEMBERS: &str = "first-members";
 
 pub fn first_members_path(tenant: TenantId, timeline: TimelineId) -> Path {
     first_members_prefix(tenant).join(timeline.to_string())

@@ -3,6 +3,7 @@
 use futures::TryStreamExt;
 use silt_base::{Membership, Result};
 use silt_consensus::old_catalog::{generation_floor, skip_past};
+use silt_objects::Objects;
 
 use super::deadlines;
 use crate::rows::{
@@ -16,6 +17,7 @@ const ROWS_AT_ONCE: usize = 32;
 /// repeated, and none writes anything once the first controller has finished and is serving.
 pub struct CatalogRestore {
     pub rows: Rows,
+    pub objects: Objects,
     pub lost: u64,
 }
 
@@ -26,6 +28,7 @@ impl CatalogRestore {
     /// [`crate::cluster::WalSearch`] has found its WAL.
     pub async fn run(&self) -> Result<()> {
         tracing::warn!(edition = self.lost, "going on with an old catalog, as told");
+        Box::pin(self.adopt_later_branches()).await?;
         let floor = generation_floor(self.lost);
         let skip = self.rewrite(|transaction, mut owners: Owners| {
             for owner in &mut owners.shards {
@@ -87,7 +90,7 @@ impl CatalogRestore {
         self.rows.scan(Key::all()).try_for_each_concurrent(ROWS_AT_ONCE, rewrite_one).await
     }
 
-    async fn is_finished(&self, transaction: &Transaction) -> Result<bool> {
+    pub(super) async fn is_finished(&self, transaction: &Transaction) -> Result<bool> {
         let last = transaction.get(&Key::<LostEdition>::all()).await?;
         Ok(last.is_some_and(|LostEdition(last)| last == self.lost))
     }

@@ -28,7 +28,7 @@ const DELETED_AT_ONCE_MIN: usize = 3;
 const DELETION_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct EditionCopies {
-    objects: Objects,
+    pub(super) objects: Objects,
     /// Changes share a raise, so one lost request must not hold that up.
     listings: Hedge,
     puts: Hedge,

@@ -5,6 +5,7 @@ mod catalog_restore;
 mod deadlines;
 mod deletions;
 mod edition_copies;
+mod later_branches;
 mod rollback_guard;
 mod shared_raises;
 mod witnesses;

@@ -11,6 +11,7 @@ mod drain;
 pub mod hosts;
 mod known;
 mod marks;
+pub mod members_object;
 mod memberships;
 mod nodes;
 mod pings;

@@ -2,7 +2,7 @@
 //!
 //! A timeline that has no members in the old catalog may have been written since. To take it for
 //! empty would drop those commits and use their LSNs again. So its first membership is put in
-//! object storage, as a format byte and a postcard record: beside its first writer's start, and at
+//! object storage, as a [`members_object`]: beside its first writer's start, and at
 //! the latest before an upload counts. From there, from the old catalog's, or by asking every
 //! acceptor, [`silt_consensus::old_catalog`] finds the present one.
 //!
@@ -22,11 +22,10 @@ use silt_objects::{
     Objects, classify, first_members_path, later_members_prefix, make_durable, timeline_prefix,
 };
 
-use super::{AcceptorNames, Nodes, set_membership};
+use super::{AcceptorNames, Nodes, members_object, set_membership};
 use crate::bootstrap::CatalogRollbackGuard;
-use crate::rows::{Row, Rows, Timeline, TimelineRef, Uploads, Work, WriteOff};
+use crate::rows::{BranchRecord, Row, Rows, Timeline, TimelineRef, Uploads, Work, WriteOff};
 
-const FORMAT_VERSION: u8 = 1;
 /// How long a wake or a fork waits for object storage.
 const OBJECT_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -54,8 +53,17 @@ impl WalSearch {
         if !is_first && has_commits.await {
             return Ok(());
         }
+        self.announce_first_writer(timeline, None).await
+    }
+
+    /// Like [`Self::announce_writer`]. The name of the `branch` spares a search for it.
+    pub async fn announce_first_writer(
+        &self,
+        timeline: &Timeline,
+        branch: Option<&str>,
+    ) -> Result<()> {
         let (created, confirmed) =
-            tokio::join!(self.store_first_members(timeline), self.rollback_guard.confirm());
+            tokio::join!(self.store_first_members(timeline, branch), self.rollback_guard.confirm());
         created.and(confirmed)
     }
 
@@ -65,9 +73,15 @@ impl WalSearch {
             && timeline.membership.as_ref().is_some_and(|it| self.acceptor_names.include_all(it))
     }
 
-    pub async fn store_first_members(&self, timeline: &Timeline) -> Result<()> {
+    pub async fn store_first_members(
+        &self,
+        timeline: &Timeline,
+        branch: Option<&str>,
+    ) -> Result<()> {
         let Some(members) = &timeline.membership else { return Ok(()) };
-        self.create(&first_members_path(timeline.tenant.id, timeline.id), members).await.map(drop)
+        let record = Box::pin(BranchRecord::read(&self.rows, timeline, branch)).await?;
+        let object = members_object::encode(members, record.as_ref());
+        self.create(&first_members_path(timeline.tenant.id, timeline.id), object).await.map(drop)
     }
 
     /// The membership that ends the change `joint`: `proposed`, unless another got its generation first.
@@ -87,7 +101,8 @@ impl WalSearch {
         }
         let prefix = later_members_prefix(timeline.tenant, timeline.id);
         let path = prefix.join(proposed.generation.0.to_string());
-        if planted::is_on("catalog-alone-ends-a-change") || self.create(&path, proposed).await? {
+        let object = members_object::encode(proposed, None);
+        if planted::is_on("catalog-alone-ends-a-change") || self.create(&path, object).await? {
             return Ok(proposed.clone());
         }
         let unreadable = || Error::unavailable(format_args!("{path} exists, but cannot be read"));
@@ -200,8 +215,7 @@ impl WalSearch {
     }
 
     /// Returns false if the object was there already. Either way, it is durable.
-    async fn create(&self, path: &Path, membership: &Membership) -> Result<bool> {
-        let object = postcard::to_extend(membership, vec![FORMAT_VERSION]).expect("plain data");
+    async fn create(&self, path: &Path, object: Vec<u8>) -> Result<bool> {
         match promptly(self.objects.put_opts(path, object.into(), PutMode::Create.into())).await {
             Err(error) if error.kind() == ErrorKind::Conflict => {}
             put => return put.map(|_| true),
@@ -218,9 +232,8 @@ impl WalSearch {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             object => object?,
         };
-        let decoded = object.strip_prefix(&[FORMAT_VERSION]).map(postcard::from_bytes);
         let damaged = || Error::damaged(format_args!("{path} is damaged, or of an unknown format"));
-        decoded.and_then(Result::ok).map(Some).ok_or_else(damaged)
+        members_object::membership(&object).map(Some).ok_or_else(damaged)
     }
 
     /// Does nothing unless the row is still as `before`, and is not written off.

@@ -5,6 +5,7 @@
 mod access;
 mod audit;
 mod branch;
+mod branch_record;
 mod clock;
 mod clock_uncertainty;
 mod cluster;
@@ -29,6 +30,7 @@ use std::marker::PhantomData;
 pub use access::*;
 pub use audit::*;
 pub use branch::*;
+pub use branch_record::BranchRecord;
 pub use clock::*;
 pub use clock_uncertainty::*;
 pub use cluster::*;

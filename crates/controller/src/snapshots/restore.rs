@@ -67,9 +67,9 @@ async fn make_current(
     let was_old = guard.accept_if_lost().await.map_err(|error| match error.kind() {
         ErrorKind::Damaged if !accepts_loss => Error::conflict(format_args!(
             "the catalog has changed since this snapshot of {}, up to edition {latest}. Those \
-             changes would be undone: later tenants and branches are lost, and revoked tokens work \
-             again. If no newer catalog is left, read \"The catalog\" in docs/runbook.md, and add \
-             --accept-loss",
+             changes would be undone: later tenants and branches are lost unless they have had a \
+             writer, and revoked tokens work again. If no newer catalog is left, read \"The catalog\" \
+             in docs/runbook.md, and add --accept-loss",
             snapshot.taken_at()
         )),
         _ => error,

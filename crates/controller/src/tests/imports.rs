@@ -5,14 +5,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, stream};
+use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use silt_api::{FinishImport, IMPORT_KEPT_FOR, ImageFrame, ImportTenant, Timestamp};
-use silt_base::{ErrorKind, ImageId, Key, PostgresVersion, Result, planted};
+use silt_base::{ErrorKind, ImageId, Key, Membership, PostgresVersion, Result, planted};
 use silt_layers::ImageWriter;
-use silt_objects::{image_prefix, list};
+use silt_objects::{first_members_path, image_prefix, list};
 
 use super::fixture::{Fixture, START, kind};
-use crate::rows::{Held, RequestId, Tenant, Transfer, TransferId};
+use crate::Controller;
+use crate::branches::BranchPath;
+use crate::rows::{Held, RequestId, Tenant, Timeline, Transfer, TransferId};
 use crate::transfers::Transfers;
 
 async fn begin() -> (Fixture, ImageId) {
@@ -125,4 +128,27 @@ async fn an_old_catalog_keeps_the_image_of_an_import_that_has_become_a_tenant() 
     fixture.put(&Transfer { id: lease, holds: Held::Image(id), renewed_at }).await;
     leases.expire(lease).await.ok();
     assert_eq!(stored().await, image);
+}
+
+#[tokio::test]
+async fn an_old_catalog_adopts_an_import_that_was_written_unless_its_record_is_damaged() {
+    for is_damaged in [false, true] {
+        let (fixture, id) = begin().await;
+        let Controller { transfers, branches, history, .. } = &fixture.controller;
+        transfers.import_piece(id, 0, body(frames(0..5))).await.unwrap();
+        let backup = fixture.back_up().await;
+        let tenant = &finish(transfers, id, 1).await.unwrap();
+        let main = branches.timeline(BranchPath { tenant, name: "main" }).await.unwrap();
+        let main = Timeline { membership: Some(Membership::UNKNOWN), ..main };
+        history.search.store_first_members(&main, None).await.unwrap();
+        let (objects, path) = (&transfers.objects, first_members_path(main.tenant.id, main.id));
+        let mut object = objects.get(&path).await.unwrap().bytes().await.unwrap().to_vec();
+        object[100] ^= u8::from(is_damaged);
+        objects.put(&path, object.into()).await.unwrap();
+
+        let Controller { rows, tenants, .. } = fixture.accept(&backup).await;
+        assert_eq!(tenants.get("copy").await.is_err(), is_damaged);
+        let lease = rows.get(&Transfer::at(TransferId::of_import(id))).await.unwrap();
+        assert_eq!(lease.is_some(), is_damaged, "a lease's end deletes the image");
+    }
 }

@@ -309,3 +309,11 @@ async fn an_old_catalog_brings_back_no_spent_ticket() {
     fixture.restore(&current).await;
     assert!(!spend(&fixture.accept(&backup).await, 2).await);
 }
+
+#[tokio::test]
+async fn an_old_catalog_frees_the_space_only_of_timelines_that_it_has_made_itself() {
+    let fixture = Fixture::new().await;
+    let Controller { deletions, .. } = fixture.accept(&fixture.back_up().await).await;
+    assert_eq!(kind(deletions.pass_for(&fixture.main).await), Some(ErrorKind::Busy));
+    assert_eq!(kind(deletions.pass_for(&fixture.main.child(START)).await), None);
+}

@@ -62,7 +62,8 @@ async fn lose_catalog(fixture: &Fixture) -> (Vec<silt_catalog::Entry>, CatalogRe
     claim(fixture, &fixture.controller).await.unwrap();
     fixture.restore(&backup).await;
     let (rows, lost) = (fixture.controller.rows.clone(), lost_edition(fixture).await);
-    (backup, CatalogRestore { rows, lost })
+    let objects = fixture.controller.history.search.objects.clone();
+    (backup, CatalogRestore { rows, objects, lost })
 }
 
 #[tokio::test]

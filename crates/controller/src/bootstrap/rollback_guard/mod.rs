@@ -151,8 +151,8 @@ impl CatalogRollbackGuard {
         match verdict {
             Err(error) if error.kind() == ErrorKind::Damaged && self.lost == Some(seen.edition) => {
                 seen.last_raise = None;
-                let restore = CatalogRestore { rows: self.rows.clone(), lost: seen.edition };
-                restore.run().await.map(|()| true)
+                let (rows, objects) = (self.rows.clone(), self.copies.objects.clone());
+                CatalogRestore { rows, objects, lost: seen.edition }.run().await.map(|()| true)
             }
             verdict => verdict.map(|()| false),
         }

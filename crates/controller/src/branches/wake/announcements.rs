@@ -48,7 +48,7 @@ impl Announcements {
 
     /// Returns once the announcement is not due. Whoever began it may have died, or met an outage
     /// that is over by now.
-    pub async fn finish(self: &Arc<Self>, timeline: &Timeline) -> Result<()> {
+    pub async fn finish(self: &Arc<Self>, timeline: &Timeline, branch: &str) -> Result<()> {
         if !self.is_due(timeline) {
             return Ok(());
         }
@@ -56,7 +56,7 @@ impl Announcements {
         let shared = OptionFuture::from(under_way.map(|it| timeout(SHARED_FOR, it))).await;
         let (outcome, took) = match shared {
             Some(Ok(made @ (Ok(()), _))) => made,
-            _ => self.begin(timeline, None).await,
+            _ => self.begin(timeline, branch, None).await,
         };
         waits::add(took);
         outcome
@@ -66,28 +66,40 @@ impl Announcements {
     pub(super) fn begin(
         self: &Arc<Self>,
         timeline: &Timeline,
+        branch: &str,
         made_by: Option<Decision>,
     ) -> Outcome {
-        let (search, row) = (self.search.clone(), timeline.clone());
+        let (search, row, name) = (self.search.clone(), timeline.clone(), branch.to_owned());
         let puts_later = search.may_store_members_later(timeline);
         let announce = waits::apart(async move {
             match puts_later {
                 true => search.rollback_guard.confirm_through(made_by).await,
-                false => search.announce_writer(&row, true).await,
+                false => search.announce_first_writer(&row, Some(&name)).await,
             }
         });
         let outcome = announce.boxed().shared();
         self.own.lock().insert(timeline.id, outcome.clone());
-        tokio::spawn(self.clone().record(timeline.clone(), outcome.clone(), puts_later));
+        tokio::spawn(self.clone().record(
+            timeline.clone(),
+            branch.into(),
+            outcome.clone(),
+            puts_later,
+        ));
         outcome
     }
 
     /// Tells other controllers of a success. After any failure, the next wake announces again.
-    async fn record(self: Arc<Self>, timeline: Timeline, outcome: Outcome, puts_later: bool) {
+    async fn record(
+        self: Arc<Self>,
+        timeline: Timeline,
+        branch: String,
+        outcome: Outcome,
+        puts_later: bool,
+    ) {
         let (key, rows) = (&timeline.key(), self.search.rows.speculative());
         let record = async {
             if puts_later {
-                self.search.store_first_members(&timeline).await?;
+                self.search.store_first_members(&timeline, Some(&branch)).await?;
             }
             let record = rows.transact(|transaction| async move {
                 let Some(row) = transaction.get(key).await? else { return Ok(true) };

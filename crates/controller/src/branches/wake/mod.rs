@@ -121,7 +121,7 @@ impl Waker {
         // So the answer and the announcement share one raise.
         let decision = Decision(self.rows.commits());
         decision.note();
-        let announcement = self.announcements.begin(&fresh.timeline, Some(decision));
+        let announcement = self.announcements.begin(&fresh.timeline, &branch.name, Some(decision));
         let (waker, tenant, name, host) =
             (self.clone(), tenant.clone(), branch.name.clone(), compute.host);
         let (disposability, has_superuser) = (branch.disposability, branch.has_superuser);
@@ -343,7 +343,10 @@ impl Waker {
         let (reserved, woken, timeline) = reserve.await?;
         if reserved.compute.pin.is_none() {
             let timeline = reserved.fresh.as_ref().map_or(&timeline, |it| &it.timeline);
-            self.announcements.finish(timeline).await.context(format_args!("start {path}"))?;
+            self.announcements
+                .finish(timeline, path.name)
+                .await
+                .context(format_args!("start {path}"))?;
         }
         Ok((reserved, woken))
     }

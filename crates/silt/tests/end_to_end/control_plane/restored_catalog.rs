@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use silt_api::{At, CreateBranch, CreateTenant, CreateToken, Timestamp, UpdateTenant};
 use silt_base::ErrorKind::{Conflict, Unavailable};
-use silt_testkit::{Cluster, until};
+use silt_testkit::{Cluster, Session, until};
 
 use super::{Shop, assert_fails};
 
@@ -191,4 +191,57 @@ async fn an_accepted_catalog_keeps_what_a_newer_one_needs_until_it_is_released()
     cluster.silt(&release).await;
     api.cleanup("shop", "main").await.unwrap();
     until("it is over", async || !cluster.silt("status").await.contains(&release)).await;
+}
+
+#[tokio::test]
+async fn branches_and_tenants_that_were_made_after_the_backup_keep_their_commits() {
+    let shop = Shop::with_backup().await;
+    let (cluster, api) = (&shop.cluster, &shop.api);
+    let early = shop.write("main", 2).await;
+    for (fork, from, step) in [("child", "main", 3), ("grandchild", "child", 4)] {
+        shop.fork(fork, from, None).await.unwrap();
+        shop.write(fork, step).await;
+    }
+    api.upload("shop", "child").await.unwrap();
+    let grandchild = shop.url("grandchild", None).await.unwrap();
+    cluster.silt(&format!("branch restore shop/main --at {early}")).await;
+    shop.write("main", 5).await;
+    api.create_tenant(&CreateTenant::named("later")).await.unwrap();
+    api.create_branch("later", &CreateBranch::fork("work", "main")).await.unwrap();
+    let work = cluster.url("later/work").await;
+    Session::connect(&work).await.execute("create table steps as select 6 as step").await;
+    let announced = || silt_testkit::files_under(&cluster.dir().join("objects/first-members"));
+    until("each writer is announced", async || announced().len() == 5).await;
+
+    shop.restore_catalog(true, &FIRST).await;
+    let names =
+        Vec::from_iter(api.all_branches("shop", "").await.unwrap().into_iter().map(|it| it.name));
+    assert_eq!(names[..names.len() - 1], ["child", "fork", "grandchild", "main"]);
+    assert!(names[4].starts_with("main-recovered-"), "{names:?}");
+    for (branch, expected) in [("child", "1,2,3,7"), (&names[4], "1,2,5,7")] {
+        api.lsn("shop", branch).await.unwrap();
+        shop.write(branch, 7).await;
+        assert_eq!(shop.steps(branch).await, expected);
+    }
+    for (tenant, branch, url, expected) in
+        [("shop", "grandchild", grandchild, "1,2,3,4"), ("later", "work", work, "6")]
+    {
+        api.lsn(tenant, branch).await.unwrap();
+        assert_eq!(super::steps(&Session::connect(&url).await).await, expected);
+        api.upload(tenant, branch).await.unwrap();
+        assert_eq!(api.scrub(tenant).await.unwrap().problems, [""; 0]);
+    }
+}
+
+/// An open bug: see the known issues in README.md.
+#[tokio::test]
+#[should_panic(expected = "its commits are out of reach")]
+async fn so_does_a_branch_whose_first_writer_object_storage_has_missed() {
+    let shop = Shop::with_backup().await;
+    shop.fork("later", "main", None).await.unwrap();
+    shop.write("later", 2).await;
+    shop.cluster.kill_node(CONTROLLER).await;
+    fs::remove_dir_all(shop.cluster.dir().join("objects/first-members")).unwrap();
+    shop.restore_catalog(true, &FIRST).await;
+    shop.api.branch("shop", "later").await.expect("its commits are out of reach");
 }

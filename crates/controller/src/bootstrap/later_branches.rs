@@ -1,0 +1,180 @@
+//! An old catalog adopts the branches and tenants that were made and written after it was copied.
+//!
+//! Each timeline that has had a writer has a [`BranchRecord`] in object storage, until it is reclaimed.
+//! Its row comes back without members, so its WAL is then searched for like any other's.
+
+use std::collections::{BTreeMap, HashMap};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use silt_api::{BRANCH_NAME_LENGTH_MAX, FIRST_BRANCH, TENANT_NAME_LENGTH_MAX, Timestamp};
+use silt_base::{Error, ErrorKind, Generation, Result};
+use silt_objects::{FIRST_MEMBERS, classify};
+use silt_wire::Role;
+
+use super::CatalogRestore;
+use crate::branches::new_branch;
+use crate::cluster::{members_object, set_owners};
+use crate::rows::{
+    AuditEntry, Branch, BranchId, BranchRecord, Key, Node, Owner, Owners, Pin, Row, Safeguards,
+    Tenant, TenantFacts, Timeline, TimelineRef, Transaction, Transfer, TransferId,
+};
+
+const OBJECTS_AT_ONCE: usize = 32;
+/// A new cluster's first snapshot may know no page server. An owner that is gone is replaced on first use.
+const NO_SERVER: &str = "nobody";
+
+impl CatalogRestore {
+    pub(super) async fn adopt_later_branches(&self) -> Result<()> {
+        let paths = stream::iter(silt_objects::list(&self.objects, &FIRST_MEMBERS.into()).await?);
+        let found = paths.map(|path| self.unknown_record(path)).buffer_unordered(OBJECTS_AT_ONCE);
+        let mut records =
+            with_first_timelines(found.try_collect::<Vec<_>>().await?.into_iter().flatten());
+        let name = |it: &BranchRecord| (it.branch.tenant, it.branch.name.clone());
+        records.sort_by_key(|it| it.timeline.created_at);
+        let last_of_name: HashMap<_, _> =
+            records.iter().map(|it| (name(it), it.timeline.id)).collect();
+        records.sort_by_key(|it| it.timeline.depth);
+        for record in &records {
+            let is_last = last_of_name[&name(record)] == record.timeline.id;
+            let adopt = self.rows.transact(|transaction| async move {
+                self.adopt(&transaction, record.clone(), is_last).await
+            });
+            let (tenant, branch) = (&record.tenant.facts.name, &record.branch.name);
+            match adopt.await {
+                Ok(None) => {}
+                Ok(Some(now)) => tracing::warn!(tenant, branch, now, "recovered a later branch"),
+                Err(error) if error.kind() == ErrorKind::NotKept => {
+                    tracing::error!(tenant, branch, %error, "cannot recover a later branch");
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// The record at `path`, unless the catalog has its timeline.
+    async fn unknown_record(&self, path: Path) -> Result<Option<BranchRecord>> {
+        let Some(timeline) = timeline_of(&path) else { return Ok(None) };
+        if self.rows.get(&Timeline::at(timeline)).await?.is_some() {
+            return Ok(None);
+        }
+        let object = async { self.objects.get(&path).await?.bytes().await }.await.map_err(classify);
+        match object.and_then(|object| members_object::branch_record(&object)) {
+            // One object must not keep all tenants waiting.
+            Err(error) if matches!(error.kind(), ErrorKind::Damaged | ErrorKind::NotFound) => {
+                tracing::error!(%path, %error, "cannot recover a later branch");
+                Ok(None)
+            }
+            record => record,
+        }
+    }
+
+    /// Returns what the branch is called now, or `None` if there was nothing to do.
+    async fn adopt(
+        &self,
+        transaction: &Transaction,
+        record: BranchRecord,
+        is_last_of_its_name: bool,
+    ) -> Result<Option<String>> {
+        let BranchRecord { tenant, mut branch, timeline, eras, pin, .. } = record;
+        if self.is_finished(transaction).await? || transaction.get(&timeline.key()).await?.is_some()
+        {
+            return Ok(None);
+        }
+        if !self.is_base_kept(transaction, &timeline).await? {
+            return Err(Error::not_kept("the state that it was forked from is not kept"));
+        }
+        let tenant = self.find_or_adopt(transaction, tenant).await?;
+        if !is_last_of_its_name || transaction.get(&branch.key()).await?.is_some() {
+            branch.name = recovered(&branch.name, timeline.id.0, BRANCH_NAME_LENGTH_MAX);
+            (branch.id, branch.salt) = (BranchId::generate(), rand::random());
+        }
+        let path = format!("{}/{}", tenant.name, branch.name);
+        AuditEntry::new(None, "branch.recover", &branch.name).of(&tenant).record(transaction);
+        eras.inspect(|row| transaction.put(row));
+        pin.or(timeline.pin()).inspect(|row| transaction.put(row));
+        transaction.put(&Branch { change: None, ..branch });
+        let (membership, announcement) = (None, None);
+        transaction.put(&Timeline {
+            tenant,
+            membership,
+            announcement,
+            is_ended: false,
+            ..timeline
+        });
+        Ok(Some(path))
+    }
+
+    async fn is_base_kept(&self, transaction: &Transaction, timeline: &Timeline) -> Result<bool> {
+        let Some(parent) = timeline.parent_ref() else { return Ok(true) };
+        let Some(parent) = transaction.get(&Timeline::at(parent)).await? else { return Ok(false) };
+        let needed_pin = match timeline.start < parent.horizon {
+            true => Pin::on_position(parent.id, timeline.start),
+            false if parent.is_ended => Pin::on(parent.id),
+            false => return Ok(true),
+        };
+        Ok(self.rows.first(&needed_pin).await?.is_some())
+    }
+
+    async fn find_or_adopt(
+        &self,
+        transaction: &Transaction,
+        mut tenant: Tenant,
+    ) -> Result<TenantFacts> {
+        let id = tenant.facts.id;
+        if transaction.get(&Owners::at(id)).await?.is_some() {
+            // Its timelines have the name under which it was adopted, if it was.
+            let facts =
+                self.rows.first(&Timeline::of(id)).await?.map_or(tenant.facts, |it| it.tenant);
+            let known = self.rows.tenant_until_purged(&facts).await?;
+            return known
+                .map(|it| it.facts)
+                .ok_or_else(|| Error::not_kept("its tenant was purged"));
+        }
+        if transaction.get(&tenant.key()).await?.is_some() {
+            tenant.facts.name = recovered(&tenant.facts.name, id.0, TENANT_NAME_LENGTH_MAX);
+        }
+        let nodes = self.rows.all(Key::<Node>::all()).await?;
+        let servers = nodes.iter().filter(|it| it.role == Role::PageServer).map(|it| it.name);
+        let servers = servers.cycle().chain(std::iter::repeat(NO_SERVER.parse()?));
+        let owner = |node| Owner { node, generation: Generation(0), since: Timestamp::now() };
+        let shards = Vec::from_iter(servers.take(tenant.facts.shard_count.into()).map(owner));
+        set_owners(transaction, None, Some(&Owners { tenant: id, shards }));
+        // Or the lease of its import would expire, and take the image.
+        transaction.delete(Transfer::at(TransferId::of_import(tenant.facts.image)));
+        (tenant.is_being_deleted, tenant.policy.purge_at) = (false, None);
+        transaction.put(&tenant);
+        Ok(tenant.facts)
+    }
+}
+
+fn timeline_of(path: &Path) -> Option<TimelineRef> {
+    let [_, tenant, id] = &Vec::from_iter(path.parts())[..] else { return None };
+    Some(TimelineRef { tenant: tenant.as_ref().parse().ok()?, id: id.as_ref().parse().ok()? })
+}
+
+/// Adds a record for each tenant's first timeline that was forked before it was written.
+fn with_first_timelines(stored: impl Iterator<Item = BranchRecord>) -> Vec<BranchRecord> {
+    let mut all = BTreeMap::new();
+    for record in stored {
+        let is_first = |it: &Timeline| it.parent.is_none() && it.start == record.timeline.start;
+        if let Some(timeline) = record.parent.clone().filter(is_first) {
+            let (tenant, safeguards) = (record.tenant.clone(), Safeguards::PROTECTED);
+            let branch =
+                Branch { safeguards, ..new_branch(FIRST_BRANCH, &timeline, tenant.created_at) };
+            let first =
+                BranchRecord { tenant, branch, timeline, eras: None, pin: None, parent: None };
+            all.entry(first.timeline.id).or_insert(first);
+        }
+        all.insert(record.timeline.id, record);
+    }
+    all.into_values().collect()
+}
+
+/// For what cannot have its own `name` back, such as `main-recovered-0c1f93a2`.
+fn recovered(name: &str, id: u128, length_max: usize) -> String {
+    let suffix = format!("-recovered-{:08x}", id as u32);
+    format!("{}{suffix}", &name[..name.floor_char_boundary(length_max - suffix.len())])
+}
