@@ -91,11 +91,11 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
     let engine = blocking(move || {
         let disk = Arc::new(Directory::open(&path).context(path.display())?);
         let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let (store, committer, reclaimer) = Store::open(disk, name, key, limit, unix_time, uptime)?;
-        let may_be_old = store.consult_boot_witness(&directory)?;
-        Ok((Engine::start(store, committer, reclaimer)?, may_be_old))
+        let (store, committer, reclaimer) =
+            Store::open(disk, name, Some(&directory), key, limit, unix_time, uptime)?;
+        Engine::start(store, committer, reclaimer)
     });
-    let (engine, may_be_old) = engine.await?;
+    let engine = engine.await?;
     // The threads must not outlive this future, even if it is dropped.
     let _halt = engine.halt_on_drop();
     let tasks = BackgroundTasks::new(node, options, &engine);
@@ -111,7 +111,7 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
         server.answer_from(&engine);
         let voting = async { tasks.hear_catalog().await.map(|()| server.vote_from(&engine)) };
         let working = async {
-            if may_be_old {
+            if engine.store.may_be_old() {
                 tracing::info!("nothing proves this disk current, so it must hear its peers");
                 tasks.hear_running_peers().await;
             }

@@ -10,6 +10,7 @@
 //! have been heard. So each such start begins a new [`Epoch`], which the peers take before they
 //! testify and then repeat in their statuses. No status counts beside one that knows a later epoch.
 
+mod restart;
 mod ticket;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -133,12 +134,19 @@ pub struct Recovery<K: Ord> {
     /// Likewise.
     #[serde(skip, default = "Ticket::default")]
     pub ticket: Ticket<K>,
+    /// Whether `epoch` was begun by an earlier process, so that all this rests on a boot witness.
+    #[serde(skip)]
+    is_carried_on: bool,
+    /// The peers with which this process has exchanged marks.
+    #[serde(skip)]
+    compared: Arc<BTreeSet<Member>>,
 }
 
 impl<K: Ord> Default for Recovery<K> {
     fn default() -> Self {
         let (epoch, heard, debts, epochs, uptimes, ticket) = Default::default();
-        Self { epoch, heard, debts, epochs, uptimes, ticket }
+        let (is_carried_on, compared) = Default::default();
+        Self { epoch, heard, debts, epochs, uptimes, ticket, is_carried_on, compared }
     }
 }
 
@@ -298,14 +306,15 @@ impl<K: Ord + Copy> Recovery<K> {
 
     /// An operator knows that the disk is no old copy.
     pub fn vouch(&mut self) {
-        (self.heard, self.debts) = (None, BTreeMap::new());
+        (self.heard, self.debts, self.is_carried_on) = (None, BTreeMap::new(), false);
     }
 
     /// The doubts about one timeline as they are now, for judging a state that is read now.
     pub fn timeline_recovery(&self, timeline: K) -> TimelineRecovery {
         let debts = self.debts.get(&timeline).cloned().unwrap_or_default();
         let ticket = self.ticket.for_timeline(&timeline);
-        TimelineRecovery { epoch: self.epoch, heard: self.heard.clone(), debts, ticket }
+        let compared = self.is_carried_on.then(|| self.compared.clone());
+        TimelineRecovery { epoch: self.epoch, heard: self.heard.clone(), debts, ticket, compared }
     }
 }
 
@@ -316,6 +325,8 @@ pub struct TimelineRecovery {
     heard: Option<Arc<BTreeSet<Member>>>,
     debts: BTreeMap<Member, RecoveryResponse>,
     ticket: TimelineTicket,
+    /// `None` unless the doubts were carried on from an earlier process.
+    compared: Option<Arc<BTreeSet<Member>>>,
 }
 
 impl TimelineRecovery {
@@ -325,7 +336,9 @@ impl TimelineRecovery {
         let membership = if asked.generation > own.generation { asked } else { own };
         let is_heard = |peer| peer == me || self.heard.as_ref().is_none_or(|it| it.contains(&peer));
         let lacks_news = self.debts.iter().any(|(&peer, it)| it.news(me, peer, state).is_some());
-        let trust = if self.ticket.is_open_to_copies(membership) {
+        let trust = if self.ticket.is_open_to_copies(membership)
+            || self.may_have_run_elsewhere(me, membership)
+        {
             Trust::Recovering
         } else if self.ticket.proves_current(me, membership, is_heard) {
             Trust::Current

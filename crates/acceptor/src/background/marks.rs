@@ -209,7 +209,7 @@ impl BackgroundTasks {
         Ok(answers.contains(&true))
     }
 
-    /// Leaves a mark of this start on `peer`, which exposes any earlier copy that has a ticket. Takes
+    /// Leaves a mark of this start on `peer`, which exposes any other copy of this disk. Takes
     /// the peer's in turn, since this disk may have lost one that it was left.
     pub(super) async fn exchange_marks(&self, peer: Member) -> Result<()> {
         // Our new marks may replace any that expose this disk.
@@ -217,7 +217,9 @@ impl BackgroundTasks {
             return Err(Error::unavailable("it has not compared marks"));
         }
         let client = log::Client::new(self.node.dialer(), peer.node).with_timeout(STORE_TIMEOUT);
-        self.engine.witness(client.exchange_marks(peer, self.engine.store.mark()).await?).await
+        self.engine.witness(client.exchange_marks(peer, self.engine.store.mark()).await?).await?;
+        self.engine.store.note_compared(peer);
+        Ok(())
     }
 
     /// Each side learns what the other has seen of its disk. Says whether `peer` answered.

@@ -80,7 +80,7 @@ impl BackgroundTasks {
         let client = |timeout| log::Client::new(self.node.dialer(), node).with_timeout(timeout);
         let (peer, epoch) = self.greet(node).await?;
         if store.has_heard(peer) {
-            return Ok(());
+            return if store.must_compare(peer) { self.exchange_marks(peer).await } else { Ok(()) };
         }
         self.exchange_marks(peer).await?;
         let mut from = Some((TenantId(0), TimelineId(0)));

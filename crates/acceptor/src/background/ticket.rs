@@ -45,8 +45,7 @@ impl BackgroundTasks {
             let control = self.node.control().with_timeout(STORE_TIMEOUT);
             // A copy that knew nothing of this ticket may have reported since.
             if self.mark_catalog(ONLY_ASK).await?
-                && let Ok(is_valid) =
-                    control.spend_ticket(self.me(), number, self.node.boot()).await
+                && let Ok(is_valid) = control.spend_ticket(self.me(), number, store.spender()).await
             {
                 tracing::info!(is_valid, "has shown the ticket of its last stop");
                 return store.note_ticket_spent(is_valid);

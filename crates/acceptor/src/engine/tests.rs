@@ -19,6 +19,7 @@ fn start_with(node: &str, uptime: UptimeClock) -> (BreakableDisk, Arc<Engine>) {
     let (store, committer, mut reclaimer) = Store::open(
         Arc::new(disk.clone()),
         node,
+        None,
         crate::store::MarkKey::new([0; 32]),
         1 << 20,
         Duration::ZERO,

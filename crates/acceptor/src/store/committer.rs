@@ -112,8 +112,7 @@ struct Hints {
 }
 
 impl Committer {
-    pub(super) fn start(store: Arc<Store>, journal: Journal, unix_time: Duration) -> Result<Self> {
-        let first_sequence = store.tables.lock().summary.identity.first_sequence_at(unix_time);
+    pub(super) fn start(store: Arc<Store>, journal: Journal, first_sequence: u64) -> Result<Self> {
         let (batch, drafts, new_marks, unsaved, jumped_after) = Default::default();
         let mut committer = Self {
             store,
@@ -193,7 +192,7 @@ impl Committer {
         if priority == Priority::Ordinary && self.unsaved.due.is_some_and(|due| due <= now) {
             self.stage_hints(now)?;
         }
-        let last_stop = self.stage_jump();
+        let last_stop = self.stage_jump()?;
         let mut staged = Vec::with_capacity(tasks.len());
         for (id, task) in tasks {
             staged.push((id, self.stage(id, task, now)?));
@@ -212,15 +211,16 @@ impl Committer {
 
     /// A restore may hide in a long stop, so the first batch after one leaves a gap, as a start does.
     /// Returns the last such stop.
-    fn stage_jump(&mut self) -> Option<Duration> {
+    fn stage_jump(&mut self) -> Result<Option<Duration>> {
         let last_stop = *self.store.last_stop.lock();
         let is_due = last_stop != self.jumped_after;
         if let Some(date) = last_stop.filter(|_| is_due) {
             let first_sequence =
                 self.store.tables.lock().summary.identity.first_sequence_after_stop(date);
+            self.store.tables.lock().announce_jump(first_sequence)?;
             self.push(&Entry::Boot { first_sequence });
         }
-        last_stop
+        Ok(last_stop)
     }
 
     /// Runs a task on its timeline's draft, and adds what it changes to the batch.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::hash::Hasher;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -83,9 +84,14 @@ impl Identity {
         self.sequence
     }
 
-    /// Whether the disk held `sequence` when this process found it, whatever the clock has done.
-    pub(super) fn started_with(&self, sequence: u64) -> bool {
-        self.boots.back().is_some_and(|jump| sequence <= jump.from) && !self.has_lost(sequence)
+    /// Whether the disk holds `sequence`, whatever the clock has done.
+    pub(super) fn holds(&self, sequence: u64) -> bool {
+        sequence <= self.sequence && !self.has_lost(sequence)
+    }
+
+    /// The sequences since the last jump.
+    pub(super) fn last_stretch(&self) -> RangeInclusive<u64> {
+        self.boots.back().map_or(0, |jump| jump.to)..=self.sequence
     }
 
     pub(super) fn has_lost(&self, sequence: u64) -> bool {

@@ -26,6 +26,7 @@ mod ticket;
 mod timeline;
 mod witnessed;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -48,8 +49,8 @@ use silt_base::{
     TimelineSpec, planted,
 };
 use silt_consensus::{
-    Acceptor, Backpressure, DiskWatermark, Epoch, Recovery, Reply, Request, RequestContext, Status,
-    Step, TimelineRecovery,
+    Acceptor, Backpressure, DiskWatermark, Reply, Request, RequestContext, Status, Step,
+    TimelineRecovery,
 };
 use tables::{Resident, Tables};
 use tokio::sync::watch;
@@ -126,6 +127,7 @@ pub struct Store {
     me: Member,
     key: MarkKey,
     is_new: bool,
+    may_be_old: bool,
     limit: u64,
     opened: Instant,
     uptime: UptimeClock,
@@ -146,10 +148,12 @@ pub struct Store {
 
 impl Store {
     /// Recovers what is on `disk`, or starts a new incarnation if it is empty. `Damaged` means
-    /// that the disk has lost something that it may have promised.
+    /// that the disk has lost something that it may have promised. Without a `node_directory`
+    /// there is no boot witness.
     pub fn open(
         disk: Arc<dyn Disk>,
         node: NodeName,
+        node_directory: Option<&Path>,
         key: MarkKey,
         limit: u64,
         unix_time: Duration,
@@ -172,12 +176,14 @@ impl Store {
         let journal = Journal::open(segments.clone(), checkpoint, |span, bytes| {
             tables.apply(Entry::decode(bytes)?, span, opened)
         })?;
-        let store = Arc::new(Self {
+        let first_sequence = tables.summary.identity.first_sequence_at(unix_time);
+        let mut store = Self {
             clock: StampClock::default(),
             catalog_witness,
             me,
             key,
             is_new,
+            may_be_old: true,
             limit,
             opened,
             uptime,
@@ -189,12 +195,10 @@ impl Store {
             disk,
             index,
             segments,
-        });
-        let committer = Committer::start(store.clone(), journal, unix_time)?;
-        if !is_new {
-            let epoch = Epoch(store.mark().sequence);
-            store.tables.lock().recovery = Recovery::suspect(epoch);
-        }
+        };
+        store.may_be_old = store.consult_boot_witness(node_directory, first_sequence)?;
+        let store = Arc::new(store);
+        let committer = Committer::start(store.clone(), journal, first_sequence)?;
         Ok((store.clone(), committer, Reclaimer::new(store, unix_time)))
     }
 
@@ -205,6 +209,11 @@ impl Store {
     /// Whether the incarnation began with this process, so that it has no past to have lost.
     pub fn is_new(&self) -> bool {
         self.is_new
+    }
+
+    /// Whether this process found a disk that no boot witness speaks for.
+    pub fn may_be_old(&self) -> bool {
+        self.may_be_old
     }
 
     /// Evidence of how far this disk has come, for others to keep.

@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use silt_base::{Error, Member, Membership, NodeName, Result, planted};
 use silt_consensus::{Epoch, Recovery, RecoveryResponse, Request, Status, Trust, Uptime};
 
-use super::boot_witness::BootWitness;
+use super::boot_witness::{BootWitness, Left};
 use super::tables::Tables;
 use super::{LogId, Store, Task};
 use crate::uptime::{GAP_MAX, GapWatch};
@@ -22,22 +22,38 @@ const WAIT_FORGOTTEN: Duration = Duration::from_secs(120);
 
 impl Store {
     /// Carries on from the last process, if it ran since the machine's boot and has left this very
-    /// disk, or has left a ticket. Must come before the first request. Returns whether the disk may
-    /// still be an old copy.
-    pub fn consult_boot_witness(&self, node_directory: &Path) -> Result<bool> {
+    /// disk, or has left a ticket. Must come before this start jumps to `first_sequence`. Returns
+    /// whether the disk may still be an old copy.
+    pub(super) fn consult_boot_witness(
+        &self,
+        node_directory: Option<&Path>,
+        first_sequence: u64,
+    ) -> Result<bool> {
         let mut tables = self.tables.lock();
-        tables.boot_witness = BootWitness::of(node_directory, self.me);
-        let left = tables.boot_witness.as_ref().and_then(BootWitness::load);
-        let current = left.filter(|&(sequence, ..)| tables.summary.identity.started_with(sequence));
-        let may_be_old = !self.is_new && current.is_none();
+        if !self.is_new {
+            tables.recovery = Recovery::suspect(Epoch(first_sequence));
+        }
+        tables.boot_witness = node_directory.and_then(|it| BootWitness::of(it, self.me));
+        let last_stretch = tables.summary.identity.last_stretch();
+        let left = tables.boot_witness.as_ref().and_then(|it| it.load(&last_stretch));
+        let may_be_old = !self.is_new && left.is_none();
         tables.vm_generation = self.uptime.vm_generation();
         self.open_ticket_file(&mut tables)?;
-        if let Some((_, recovery, vm_generation)) = current {
-            tables.recovery = recovery;
+        if let Some(Left { recovery, vm_generation, succession }) = left {
+            (tables.recovery, tables.succession) = (recovery, succession);
             tables.vm_generation = vm_generation.or(tables.vm_generation);
         }
-        tables.save_recovery()?;
+        tables.announce_jump(first_sequence)?;
         Ok(may_be_old)
+    }
+
+    pub fn must_compare(&self, peer: Member) -> bool {
+        self.tables.lock().recovery.must_compare(peer)
+    }
+
+    /// See [`Recovery::note_compared`].
+    pub fn note_compared(&self, peer: Member) {
+        self.tables.lock().recovery.note_compared(peer);
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -276,8 +292,15 @@ pub struct Page {
 }
 
 impl Tables {
+    /// Must come before the journal has the jump, which would otherwise pass for a start elsewhere.
+    pub(super) fn announce_jump(&mut self, first_sequence: u64) -> Result<()> {
+        self.succession.jump_to = first_sequence;
+        self.save_recovery()
+    }
+
     fn save_recovery(&mut self) -> Result<()> {
         let Some(witness) = &mut self.boot_witness else { return Ok(()) };
-        witness.store(self.summary.identity.sequence(), &self.recovery, self.vm_generation)
+        let sequence = self.summary.identity.sequence();
+        witness.store(sequence, &self.recovery, self.vm_generation, self.succession)
     }
 }

@@ -11,7 +11,7 @@ use silt_consensus::{Acceptor, Record, Recovery, WRITER_SILENCE};
 use tokio::sync::watch;
 
 use super::LogId;
-use super::boot_witness::BootWitness;
+use super::boot_witness::{BootWitness, Succession};
 use super::draws::Draws;
 use super::entry::Entry;
 use super::extents::Extent;
@@ -62,6 +62,7 @@ pub struct Tables {
     /// The hypervisor's, up to which `recovery` has taken restores into account.
     pub vm_generation: Option<u64>,
     pub boot_witness: Option<BootWitness>,
+    pub succession: Succession,
     pub draws: Draws,
     pub pauses: Pauses,
     /// The unheard members of timelines that were asked about, and from when to when.
@@ -85,6 +86,7 @@ impl Tables {
             recovery,
             vm_generation,
             boot_witness,
+            succession: Succession::begin(),
             draws: Draws::default(),
             pauses: Pauses::default(),
             awaited,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use silt_base::{Member, Result};
+use silt_base::{BootId, Member, Result};
 use silt_consensus::{Recovery, Ticket};
 
 use super::index::{decode, encode};
@@ -19,6 +19,11 @@ impl Store {
     /// The number of a ticket that is not known to be spent.
     pub fn unspent_ticket(&self) -> Option<u64> {
         self.tables.lock().recovery.ticket.unspent()
+    }
+
+    /// The name under which to spend it.
+    pub fn spender(&self) -> BootId {
+        self.tables.lock().succession.spender
     }
 
     pub fn untold_witnesses(&self) -> BTreeSet<Member> {
@@ -40,9 +45,9 @@ impl Store {
         self.change_ticket(|recovery| recovery.ticket.note_told(witness))
     }
 
-    /// See [`Ticket::note_spent`].
+    /// See [`Recovery::note_ticket_spent`].
     pub fn note_ticket_spent(&self, is_by_us: bool) -> Result<()> {
-        self.change_ticket(|recovery| recovery.ticket.note_spent(is_by_us))?;
+        self.change_ticket(|recovery| recovery.note_ticket_spent(is_by_us))?;
         if self.has_file(OPENED)? {
             self.disk.remove(OPENED)?;
             self.disk.sync_names()?;
@@ -72,7 +77,7 @@ impl Store {
         let mut bytes = vec![0; file.size()? as usize];
         file.read(0, &mut bytes)?;
         if let Ok((FORMAT, left, mut ticket)) = decode::<(u32, _, Ticket<LogId>)>(&bytes) {
-            let is_in_journal = |number| tables.summary.identity.started_with(number);
+            let is_in_journal = |number| tables.summary.identity.holds(number);
             if !(is_first_start && ticket.unspent().is_some_and(is_in_journal)) {
                 ticket.disprove();
             }

@@ -4,9 +4,9 @@ use std::fs;
 use std::time::Duration;
 
 use silt_base::ErrorKind;
-use silt_consensus::{Action, DiskWatermark, Outcome, WRITER_SILENCE};
+use silt_consensus::{Action, DiskWatermark, Outcome, Reply, WRITER_SILENCE};
 
-use crate::group::{Group, NOWHERE, START, until};
+use crate::group::{Group, NOWHERE, START, Timeline, until};
 
 const LIMIT: u64 = 256 << 20;
 
@@ -106,19 +106,29 @@ async fn an_old_disk_is_exposed_by_a_peer_that_was_out_of_reach_at_its_start() {
     group.check(&timeline).await;
 }
 
+/// Starts node 0 on an old copy, and returns a reply that it has lost. No peer has a mark of that
+/// run: the one that it needed to start has gone back with it.
+pub async fn go_back_unseen(group: &mut Group, timeline: &Timeline) -> Reply {
+    for index in 0..3 {
+        group.stop_node(index).await;
+    }
+    (0..2).for_each(|index| group.copy_disk(index));
+    (0..2).for_each(|index| group.start_node(index));
+    let configure = timeline.envelope(group.member(0).await, Action::Configure);
+    let reply = group.calls(0).step(configure).await.unwrap().unwrap();
+    for index in 0..2 {
+        group.stop_node(index).await;
+        group.restore_disk(index);
+    }
+    (0..3).for_each(|index| group.start_node(index));
+    reply
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_that_no_peer_knows_of_is_exposed_by_a_client() {
     let mut group = Group::start(LIMIT).await;
     let (timeline, me) = (group.timeline(), group.members[0]);
-    group.stop_node(0).await;
-    group.copy_disk(0);
-    group.start_node(0);
-    group.member(0).await;
-    let reply =
-        group.calls(0).step(timeline.envelope(me, Action::Configure)).await.unwrap().unwrap();
-    group.stop_node(0).await;
-    group.restore_disk(0);
-    group.start_node(0);
+    let reply = go_back_unseen(&mut group, &timeline).await;
     assert_eq!(group.member(0).await, me);
 
     let mut envelope = timeline.envelope(me, Action::Poll);

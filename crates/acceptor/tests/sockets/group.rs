@@ -128,11 +128,11 @@ impl Group {
     }
 
     pub fn copy_disk(&self, index: usize) {
-        copy_directory(&self.journal_of(index), &self.root.path().join("copy"));
+        copy_directory(&self.journal_of(index), &self.root.path().join(format!("copy-{index}")));
     }
 
     pub fn restore_disk(&self, index: usize) {
-        copy_directory(&self.root.path().join("copy"), &self.journal_of(index));
+        copy_directory(&self.root.path().join(format!("copy-{index}")), &self.journal_of(index));
     }
 
     pub fn boot_witnesses(&self, index: usize) -> Vec<PathBuf> {

@@ -11,6 +11,7 @@ use silt_consensus::quorum::{Statuses, committed_in};
 use silt_consensus::{Action, DiskWatermark, Reply, Trust};
 use silt_log_client::WriterOptions;
 
+use crate::faults::go_back_unseen;
 use crate::group::{Group, Timeline, UPTIME_SECONDS, until};
 
 const LIMIT: u64 = 256 << 20;
@@ -187,14 +188,7 @@ async fn a_machine_that_goes_back_and_leaves_no_trace_in_its_clock_loses_no_comm
 async fn a_peer_that_has_answered_before_still_exposes_a_running_acceptor() {
     let mut group = Group::start(LIMIT).await;
     let (timeline, member) = (group.timeline(), group.members[0]);
-    group.stop_node(0).await;
-    group.copy_disk(0);
-    group.start_node(0);
-    group.status_once_up(0, &timeline).await;
-    let Reply { sequence, proof, .. } = group.poll(0, &timeline).await.unwrap();
-    group.switch_off(0).await;
-    group.restore_disk(0);
-    group.start_node(0);
+    let Reply { sequence, proof, .. } = go_back_unseen(&mut group, &timeline).await;
     for index in 0..3 {
         until_trust_is(&group, index, &timeline, Trust::Current).await;
     }
@@ -302,10 +296,17 @@ async fn an_old_disk_and_a_laggard_do_not_show_that_a_log_is_gone() {
     group.stop_node(0).await;
     group.copy_disk(0);
     group.leave_tail(1, &timeline, 1).await;
-    group.start_node(0);
-    group.member(0).await;
-    // So that it gets no mark that would expose the copy.
     group.stop_node(1).await;
+    // Node 0 needs a peer to start. That one goes back too, so that no mark exposes the copy.
+    group.copy_disk(2);
+    let witness = group.boot_witnesses(2).remove(0);
+    let memory = fs::read(&witness).unwrap();
+    group.start_node(0);
+    group.start_node(2);
+    group.member(0).await;
+    group.stop_node(2).await;
+    group.restore_disk(2);
+    fs::write(witness, memory).unwrap();
     timeline.saved = vec![7; 1 << 20];
     assert_eq!(group.leave_tail(0, &timeline, 1).await, timeline.end());
     group.switch_off(0).await;

@@ -83,8 +83,7 @@ impl<K: Ord> Ticket<K> {
         Arc::make_mut(&mut self.untold).remove(&witness);
     }
 
-    /// Takes the catalog's answer.
-    pub fn note_spent(&mut self, is_by_us: bool) {
+    pub(super) fn note_spent(&mut self, is_by_us: bool) {
         (self.unspent, self.untold) = Default::default();
         if !is_by_us {
             self.disprove();
@@ -134,6 +133,7 @@ impl TimelineTicket {
 impl<K: Ord + Copy> Recovery<K> {
     /// At an orderly stop, once the catalog has `number` in the place of any earlier one.
     pub fn hold_ticket(&mut self, number: u64, witnesses: BTreeSet<Member>) {
+        self.doubt_the_boot_witness();
         let last = std::mem::take(&mut self.ticket);
         let mut proofs = if last.unspent.is_none() { last.proofs } else { Vec::new() };
         proofs.retain_mut(|(proof, _)| {

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod futures;
+mod places;
 mod regressions;
 mod rollback;
 mod space;
@@ -53,6 +54,7 @@ impl Bench {
         let (store, committer, reclaimer) = Store::open(
             Arc::new(disk.clone()),
             node,
+            None,
             MarkKey::new([0; 32]),
             limit,
             unix_time,

@@ -109,7 +109,7 @@ fn no_crash_around_a_jump_exposes_a_sound_disk() {
         bench = if round % 2 == 0 { bench.lose_power() } else { bench.restart() };
         assert!(!bench.store.is_exposed_by_any(&held), "round {round}");
         let last = held.last().unwrap().sequence;
-        assert!(bench.store.tables.lock().summary.identity.started_with(last), "round {round}");
+        assert!(bench.store.tables.lock().summary.identity.holds(last), "round {round}");
     }
 }
 

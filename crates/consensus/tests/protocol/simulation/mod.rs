@@ -10,6 +10,7 @@ mod disks;
 mod healing;
 mod old_catalog;
 mod old_disks;
+mod places;
 mod reads;
 mod storm;
 mod tickets;
@@ -165,6 +166,34 @@ fn each_planted_bug_of_a_ticket_is_caught() {
         "old-catalog-keeps-tickets",
     ] {
         let run = |seed| planted::with(bug, || drop(stormy_tickets(seed)));
+        let seed = first_failure(0..SEEDS, run);
+        println!("{bug} is caught by seed {}", seed.unwrap_or_else(|| panic!("{bug} was missed")));
+    }
+}
+
+fn stormy_places(seed: u64) -> OldDisks {
+    let mut run = OldDisks::with_places(seed);
+    run.storm.world.is_tracing = setting("SILT_SEED").is_some();
+    run.rage();
+    run
+}
+
+#[test]
+fn old_disks_that_start_where_their_servers_ran_before_lose_nothing() {
+    check_every_seed(|seed| {
+        let mut run = stormy_places(seed);
+        run.tell_all_witnesses();
+        run.demand_progress();
+        run.storm.world.digest()
+    });
+}
+
+#[test]
+fn each_planted_bug_of_a_boot_witness_is_caught() {
+    for bug in
+        ["stale-boot-witness-counts", "restart-asks-no-peer", "boot-witness-outweighs-ticket"]
+    {
+        let run = |seed| planted::with(bug, || drop(stormy_places(seed)));
         let seed = first_failure(0..SEEDS, run);
         println!("{bug} is caught by seed {}", seed.unwrap_or_else(|| panic!("{bug} was missed")));
     }

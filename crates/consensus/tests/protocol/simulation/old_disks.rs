@@ -13,9 +13,9 @@ use rand::seq::IndexedRandom;
 use silt_base::planted;
 use silt_consensus::Goal;
 
-use super::calm;
 use super::storm::{SERVERS, Storm};
 use super::tickets::Tickets;
+use super::{calm, places};
 use crate::world::server::{Disk, Server};
 
 const STEPS: usize = 150;
@@ -63,6 +63,14 @@ const TICKET_MOVES: [(Move, u32); 6] = [
     (OldDisks::restore_stopped_disk, 30),
 ];
 
+const PLACE_MOVES: [(Move, u32); 5] = [
+    (OldDisks::move_away_and_back, 30),
+    (OldDisks::exchange_marks, 30),
+    (OldDisks::tell_witness, 30),
+    (|run| run.tickets.spend_one(&mut run.storm), 30),
+    (|run| run.tickets.void_all(), 4),
+];
+
 pub struct OldDisks {
     pub storm: Storm,
     /// For each server.
@@ -85,6 +93,12 @@ impl OldDisks {
 
     pub fn with_tickets(seed: u64) -> Self {
         Self { more_moves: &TICKET_MOVES, ..Self::new(seed) }
+    }
+
+    pub fn with_places(seed: u64) -> Self {
+        let mut run = Self { more_moves: &PLACE_MOVES, ..Self::new(seed) };
+        run.storm.world.has_places = true;
+        run
     }
 
     pub fn with_snapshots(seed: u64) -> Self {
@@ -133,7 +147,8 @@ impl OldDisks {
     }
 
     fn may_go_back(&self, index: usize) -> bool {
-        let is_unnoticed = self.peers_that_would_notice() > 0;
+        let is_unnoticed = self.peers_that_would_notice() > 0
+            || places::is_unchecked(&self.storm.world, self.restored);
         index == self.restored || self.storm.world.has_recovered(self.restored) && !is_unnoticed
     }
 
@@ -145,6 +160,27 @@ impl OldDisks {
     fn tell_witness(&mut self) {
         let (from, to) = (self.storm.server(), self.storm.server());
         self.storm.world.tell_witness(from, to);
+    }
+
+    fn exchange_marks(&mut self) {
+        let (index, world) = (self.storm.server(), &mut self.storm.world);
+        for peer in 0..SERVERS {
+            if world.dice.random_bool(0.7) {
+                world.exchange_marks(index, peer);
+            }
+        }
+    }
+
+    fn move_away_and_back(&mut self) {
+        if let Some(chosen) = self.three_members().filter(|it| self.may_go_back(it[0])) {
+            places::move_away_and_back(&mut self.storm, &mut self.tickets, chosen);
+            self.restored = chosen[0];
+        }
+    }
+
+    fn three_members(&mut self) -> Option<[usize; 3]> {
+        let members = self.storm.world.membership().members.clone();
+        Some(members.choose_multiple_array(&mut self.storm.world.dice)?.map(crate::index_of))
     }
 
     fn greet_all(&mut self) {
@@ -209,9 +245,7 @@ impl OldDisks {
     /// Chance alone seldom finds this order. After a stop, a member or an earlier copy of it commits
     /// with one fellow. Then the copy from that stop meets the other.
     fn take_back_a_commit(&mut self) {
-        let members = self.storm.world.membership().members.clone();
-        let chosen = members.choose_multiple_array(&mut self.storm.world.dice);
-        let Some([index, first, second]) = chosen.map(|it| it.map(crate::index_of)) else { return };
+        let Some([index, first, second]) = self.three_members() else { return };
         self.tickets.reboot_in_order(&mut self.storm, index);
         if self.storm.world.dice.random_bool(0.3) {
             self.restore_disk_of(index);
@@ -241,6 +275,9 @@ impl OldDisks {
     pub fn tell_all_witnesses(&mut self) {
         calm::end_faults(&mut self.storm);
         for pair in 0..SERVERS * SERVERS {
+            if self.storm.world.has_places {
+                self.storm.world.exchange_marks(pair / SERVERS, pair % SERVERS);
+            }
             self.storm.world.tell_witness(pair / SERVERS, pair % SERVERS);
         }
     }

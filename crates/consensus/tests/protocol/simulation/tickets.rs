@@ -17,8 +17,8 @@ pub struct Tickets {
 }
 
 impl Tickets {
-    /// Half of the time only the process restarts, and keeps its boot witness.
-    pub fn reboot_in_order(&mut self, storm: &mut Storm, index: usize) {
+    /// Returns what the stop leaves on the disk.
+    pub fn stop_in_order(&mut self, storm: &mut Storm, index: usize) -> Recovery<()> {
         storm.crash(index);
         let world = &mut storm.world;
         let running = world.servers.iter().filter(|it| it.is_up && world.dice.random_bool(0.8));
@@ -28,6 +28,12 @@ impl Tickets {
         server.recovery.hold_ticket(number, witnesses);
         let left = server.recovery.clone();
         self.copies[index].push((server.disk.clone(), left.clone()));
+        left
+    }
+
+    /// Half of the time only the process restarts, and keeps its boot witness.
+    pub fn reboot_in_order(&mut self, storm: &mut Storm, index: usize) {
+        let (left, world) = (self.stop_in_order(storm, index), &mut storm.world);
         if world.dice.random() {
             world.reboot_with_ticket(index, left);
         } else {
@@ -52,7 +58,7 @@ impl Tickets {
         true
     }
 
-    fn begin_to_use_up(&mut self, world: &mut World, index: usize) {
+    pub fn begin_to_use_up(&mut self, world: &mut World, index: usize) {
         if world.dice.random() {
             self.spend(world, index);
         }
@@ -78,9 +84,12 @@ impl Tickets {
     }
 
     fn spend(&mut self, world: &mut World, index: usize) {
-        let ticket = &mut world.servers[index].recovery.ticket;
-        let Some(number) = ticket.unspent() else { return };
+        let recovery = &mut world.servers[index].recovery;
+        let (Some(number), epoch) = (recovery.ticket.unspent(), recovery.epoch()) else { return };
         let is_valid = self.unspent[index].take_if(|it| *it == number).is_some();
-        ticket.note_spent(is_valid || planted::is_on("ticket-is-spent-twice"));
+        recovery.note_ticket_spent(is_valid || planted::is_on("ticket-is-spent-twice"));
+        if recovery.epoch() != epoch {
+            world.begin_hearing(index);
+        }
     }
 }

@@ -101,6 +101,8 @@ pub struct World {
     pub has_witnesses: bool,
     /// Whether servers tell each other their uptimes.
     pub has_uptimes: bool,
+    /// Whether servers come back to boot witnesses that they left, and so to earlier epochs.
+    pub has_places: bool,
     /// Counts each server's reboots and orderly restarts.
     runs: BTreeMap<usize, u64>,
     /// For a server that has rebooted with a ticket, the runs between that stop and this boot.
@@ -139,6 +141,7 @@ impl World {
             oracle: Oracle::default(),
             has_witnesses: true,
             has_uptimes: false,
+            has_places: false,
             runs: BTreeMap::new(),
             skipped_runs: BTreeMap::new(),
             refuses_news: false,

@@ -77,10 +77,44 @@ impl World {
 
     pub fn begin_run(&mut self, index: usize) {
         *self.runs.entry(index).or_default() += 1;
+        let run = self.run_of(index);
+        self.servers[index].disk.runs.insert(run);
+    }
+
+    /// Returns whether `peer` shows a restarted server that another copy of its disk has run. A real
+    /// disk would then give itself up. Here it is only suspect, which is the harder case.
+    fn exposes_restart(&mut self, peer: usize, index: usize) -> bool {
+        let is_exposed =
+            self.servers[index].recovery.is_carried_on() && self.knows_of_a_copy(peer, index);
+        if is_exposed {
+            self.servers[index].crash(0);
+            self.reboot(index);
+        }
+        is_exposed
+    }
+
+    fn knows_of_a_copy(&self, peer: usize, index: usize) -> bool {
+        let disk = &self.servers[index].disk;
+        let mut marks = self.servers[peer].disk.peer_runs.iter();
+        marks.any(|(member, run)| *member == disk.owner && !disk.runs.contains(run))
+    }
+
+    pub fn exchange_marks(&mut self, index: usize, peer: usize) {
+        let are_up = self.servers[index].is_up && self.servers[peer].is_up;
+        if index != peer && are_up && !self.exposes_restart(peer, index) {
+            let (mark, member) =
+                ((self.servers[index].me(), self.run_of(index)), self.servers[peer].me());
+            self.servers[peer].disk.peer_runs.insert(mark);
+            self.servers[index].recovery.note_compared(member);
+        }
     }
 
     /// A real disk would then give itself up. Here only its ticket fails, which is the harder case.
     fn knows_skipped_run(&self, peer: usize, index: usize) -> bool {
+        if self.has_places {
+            // The stop itself may have been that of a copy.
+            return self.knows_of_a_copy(peer, index);
+        }
         let mut runs = self.skipped_runs.get(&index).cloned().unwrap_or_default();
         runs.any(|run| self.servers[peer].disk.peer_runs.contains(&(self.servers[index].me(), run)))
     }
@@ -88,8 +122,11 @@ impl World {
     pub fn tell_witness(&mut self, index: usize, witness: usize) {
         let (server, member) = (&self.servers[index], self.servers[witness].me());
         let are_up = server.is_up && self.servers[witness].is_up;
-        if are_up && server.recovery.ticket.untold().contains(&member) {
-            let mark = (server.me(), self.run_of(index));
+        if are_up
+            && server.recovery.ticket.untold().contains(&member)
+            && !self.exposes_restart(witness, index)
+        {
+            let mark = (self.servers[index].me(), self.run_of(index));
             self.servers[witness].disk.peer_runs.insert(mark);
             self.servers[index].recovery.ticket.note_told(member);
         }
@@ -236,8 +273,12 @@ impl World {
                 recovery_response,
             } if self.servers[suspect].is_up => {
                 assert!(our_epoch >= epoch, "a peer testifies without having taken the epoch");
+                if self.exposes_restart(index_of(peer), suspect) {
+                    return;
+                }
                 if self.servers[suspect].recovery.note_own_epoch(our_epoch) {
-                    assert!(!self.servers[suspect].lost_time.is_zero(), "an epoch has gone back");
+                    let may_go_back = self.has_places || !self.servers[suspect].lost_time.is_zero();
+                    assert!(may_go_back, "an epoch has gone back");
                     self.begin_hearing(suspect);
                 }
                 self.servers[suspect].disk.peer_runs.insert((peer, its_run));

@@ -60,6 +60,8 @@ pub struct Disk {
     pub marks: Marks,
     /// Stands for the marks that servers exchange after a start: the runs of peers that have left one.
     pub peer_runs: BTreeSet<(Member, u64)>,
+    /// The runs that this copy of the disk has been through.
+    pub runs: BTreeSet<u64>,
 }
 
 /// WAL that a former member has dropped.
@@ -102,6 +104,7 @@ impl Server {
             sequence: 0,
             marks: Marks::default(),
             peer_runs: BTreeSet::new(),
+            runs: [0].into(),
         };
         Self::boot(disk, now)
     }

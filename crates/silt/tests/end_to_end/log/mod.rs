@@ -8,6 +8,7 @@ mod ledger;
 mod members;
 mod neighbours;
 mod overlapping_flushes;
+mod places;
 mod reboots;
 pub mod rescue;
 mod resumed;

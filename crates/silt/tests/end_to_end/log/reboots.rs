@@ -81,10 +81,10 @@ async fn a_ticket_is_of_no_use_once_an_earlier_copy_has_run_without_the_catalog(
     let cluster = Cluster::start_embedded().await;
     let disk = cluster.dir_of("acceptor-1");
     let [earlier, stopped] = ["earlier", "stopped"].map(|name| disk.with_extension(name));
-    cluster.kill_node("acceptor-1").await;
-    run(Command::new("cp").arg("-a").args([&disk, &earlier])).await.success();
-    cluster.start_node("acceptor-1").await;
     cluster.shut_down("acceptor-1").await;
+    // As from just before the stop. Peers would expose a copy from before the last start.
+    run(Command::new("cp").arg("-a").args([&disk, &earlier])).await.success();
+    std::fs::remove_file(earlier.join("journal/ticket")).unwrap();
     cluster.kill_node("controller-1").await;
 
     let log_has = |words| cluster.log_of("acceptor-1").matches(words).count();
