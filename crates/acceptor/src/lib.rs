@@ -136,7 +136,7 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
         tokio::try_join!(voting, tasks.use_up_ticket(), working).map(drop)
     };
     tokio::select! {
-        Err(error) = serving => engine.fail(error),
+        Err(error) = async { tokio::try_join!(serving, tasks.enrol()) } => engine.fail(error),
         () = engine.watch_committer(node.health()) => {}
         () = engine.halted.cancelled() => {}
         () = node.stopping().cancelled() => {}

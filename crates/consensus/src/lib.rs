@@ -8,6 +8,7 @@ mod acceptor;
 mod claim;
 mod client;
 pub mod dates;
+pub mod enrolment;
 mod history;
 mod message;
 pub mod old_catalog;

@@ -8,6 +8,7 @@ use silt_base::{
     BootId, ComputeId, Error, Generation, Lineage, Lsn, Member, Membership, MountedPath, NodeName,
     Result, Shard, TenantId, TimelineId,
 };
+use silt_consensus::enrolment::DiskPast;
 use silt_wire::protocol::compute::ServerLog;
 use silt_wire::protocol::control::{
     ComputeAdvice, Heartbeat, HeartbeatReply, LogAdvice, LogReport, Login, Lookup, Password,
@@ -81,6 +82,11 @@ impl Service for Controller {
     ) -> Result<Option<PathBuf>> {
         caller.require(&[Role::Acceptor])?;
         self.nodes.register_disk(&Volume { member, directory }).await
+    }
+
+    async fn judge_disk(&self, caller: &Principal, member: Member, past: DiskPast) -> Result<bool> {
+        caller.require(&[Role::Acceptor])?;
+        self.history.search.judge_disk(member, past).await
     }
 
     async fn report_logs(

@@ -31,6 +31,7 @@ pub mod addresses;
 mod bucket;
 mod conditional_puts;
 mod directory;
+pub mod disks;
 mod hedge;
 mod http;
 mod identity;

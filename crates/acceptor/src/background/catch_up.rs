@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use silt_base::{Error, Generation, Lsn, Result};
+use silt_base::{Error, Generation, Lsn, Member, Result};
 use silt_consensus::{LastLogPosition, WRITER_SILENCE};
 use silt_log_client::{Acceptors, Log};
 use tokio::time::sleep;
@@ -58,6 +58,11 @@ impl BackgroundTasks {
     /// A member that has forgotten a deletion looks like a laggard. So unless most members remember
     /// the timeline, the catalog must; this fails as `NotFound` if it does not.
     pub(super) async fn catch_up(&self, id: LogId, log: &Log) -> Result<bool> {
+        let standing = &self.engine.store.standing;
+        let is_safe = |it: Member| it == self.me() || standing.shares_history_with(it.node);
+        if !log.membership().is_none_or(|members| members.everyone().all(is_safe)) {
+            return Err(Error::unavailable("a member may be of another history"));
+        }
         if !log.is_remembered().await {
             let control = self.node.control().with_timeout(PATIENCE);
             let membership = control.membership(id.tenant, id.timeline).await?;

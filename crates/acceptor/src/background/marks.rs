@@ -190,6 +190,10 @@ impl BackgroundTasks {
     }
 
     async fn send_mark(&self, sequence: u64, is_durable: bool) -> Result<bool> {
+        assert!(
+            sequence == ONLY_ASK || self.engine.store.standing.belongs(),
+            "a mark would admit it"
+        );
         let control = self.node.control().with_timeout(CATALOG_TIMEOUT);
         self.highest_report.fetch_max(sequence, Ordering::AcqRel);
         let is_unreported = |known| known > self.highest_report.load(Ordering::Acquire);
@@ -197,7 +201,12 @@ impl BackgroundTasks {
             Ok(known) if self.engine.store.has_lost(known) || is_unreported(known) => Err(
                 Error::damaged("the catalog has seen this disk further on, so it is an old copy"),
             ),
-            answer => Ok(answer.is_ok()),
+            Ok(ONLY_ASK) => self.ask_if_disk_belongs().await,
+            Ok(_) => {
+                self.engine.store.standing.note_belonging();
+                Ok(true)
+            }
+            Err(_) => Ok(false),
         }
     }
 
@@ -227,6 +236,12 @@ impl BackgroundTasks {
         let client = log::Client::new(self.node.dialer(), peer).with_timeout(PEER_TIMEOUT);
         let store = &self.engine.store;
         let show = async {
+            if !store.standing.shares_history_with(peer) {
+                if !client.knows_disk(self.me()).await? {
+                    return Err(Error::unavailable("it may be of another history"));
+                }
+                store.standing.note_acquaintance(peer);
+            }
             let marks = store.witnessed(peer);
             if marks.is_empty() { Ok(()) } else { client.show_marks(marks).await }
         };
@@ -234,7 +249,14 @@ impl BackgroundTasks {
             (Ok(marks), _) if store.is_exposed_by_any(&marks) => Err(Error::damaged(format_args!(
                 "{peer} has seen this disk further on, so it is an old copy"
             ))),
-            (asked, shown) => Ok(asked.is_ok() && shown.is_ok()),
+            (Ok(marks), shown) => {
+                // Release 0.2 has no other way to say so.
+                if !marks.is_empty() {
+                    store.standing.note_acquaintance(peer);
+                }
+                Ok(shown.is_ok())
+            }
+            (Err(_), _) => Ok(false),
         }
     }
 }

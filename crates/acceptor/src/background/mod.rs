@@ -1,6 +1,7 @@
 //! What an acceptor does unasked. Only recovery looks at a timeline that holds no log.
 
 mod catch_up;
+mod enrolment;
 mod marks;
 mod offload;
 mod recovery;
@@ -34,6 +35,9 @@ pub struct BackgroundTasks {
 
 impl BackgroundTasks {
     pub fn new(node: &Node, options: &Options, engine: &Arc<Engine>) -> Self {
+        if node.options().controllers.is_empty() {
+            engine.store.standing.note_belonging();
+        }
         Self {
             node: node.clone(),
             options: options.clone(),

@@ -56,7 +56,7 @@ impl BackgroundTasks {
     /// The timelines with the most committed log, until what is left is half of where we start.
     fn choose_to_offload(&self) -> Vec<Holding> {
         let space = self.engine.store.space();
-        if space.percent_used() < START_PERCENT {
+        if space.percent_used() < START_PERCENT || !self.engine.store.standing.belongs() {
             return Vec::new();
         }
         let committed = |holding: &Holding| holding.status.commit.since(holding.status.trimmed);

@@ -45,7 +45,7 @@ impl BackgroundTasks {
             for holding in holdings {
                 let (interval, wants_upload) = self.urgency(&holding, large);
                 let last = before.get(&holding.id).copied().unwrap_or(now);
-                let is_due = now >= last + interval;
+                let is_due = now >= last + interval && self.engine.store.standing.belongs();
                 last_reported.insert(holding.id, if is_due { now } else { last });
                 due.extend(is_due.then_some((holding, wants_upload)));
             }

@@ -1,11 +1,11 @@
 //! Who may ask what.
 
-use silt_base::{Error, Lsn, Result, Term};
+use silt_base::{Error, Lsn, Member, Result, Term};
 use silt_consensus::{Action, Intent, TermHistory};
 use silt_wire::protocol::log::Envelope;
 use silt_wire::{Access, Principal, Role};
 
-use crate::store::LogId;
+use crate::store::{LogId, Store};
 
 /// Far more members than any membership has. What a request names is stored, so it needs a limit.
 const MEMBERS_MAX: usize = 32;
@@ -63,6 +63,16 @@ pub fn needs_the_catalog(caller: &Principal, envelope: &Envelope) -> bool {
     match envelope.request.action {
         Action::Vote { intent, .. } => !matches!(intent, Intent::Continue { .. }),
         _ => *caller == Principal::Node(Role::Controller),
+    }
+}
+
+/// Comes before a peer is told anything from a disk that a restore may have undone.
+pub fn check_history(store: &Store, peer: Member) -> Result<()> {
+    match store.standing.shares_history_with(peer.node) {
+        true => Ok(()),
+        false => {
+            Err(Error::unavailable("the acceptor's disk is not known to belong to the cluster"))
+        }
     }
 }
 

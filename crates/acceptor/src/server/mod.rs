@@ -221,6 +221,7 @@ impl log::Service for Calls {
         caller.require(&[Role::Acceptor])?;
         let engine = running(&self.server.trusted).await?;
         let store = &engine.store;
+        access::check_history(store, peer)?;
         engine.check(store.note_uptimes(&uptimes))?;
         let your_epoch = engine.check(store.note_epoch(peer, epoch))?;
         let (member, own_epoch, uptimes) = (store.member(), store.epoch(), store.tell_uptimes());
@@ -238,6 +239,7 @@ impl log::Service for Calls {
         caller.require(&[Role::Acceptor])?;
         let engine = running_as(&self.server.trusted, member).await?;
         let store = engine.store.clone();
+        access::check_history(&store, suspect)?;
         let page = blocking(move || store.testify(suspect, LogId { tenant, timeline })).await;
         let page = engine.check(page)?;
         let testimonies = page.testimonies.into_iter().map(|(id, it)| (id.tenant, id.timeline, it));
@@ -269,8 +271,15 @@ impl log::Service for Calls {
     async fn marks_of(&self, caller: &Principal, member: Member) -> Result<Vec<DiskWatermark>> {
         caller.require(&[Role::Acceptor])?;
         let engine = running(&self.server.witness).await?;
+        access::check_history(&engine.store, member)?;
         let marks = engine.store.witnessed(member.node);
         Ok(marks.into_iter().filter(|mark| mark.member == member).collect())
+    }
+
+    async fn knows_disk(&self, caller: &Principal, member: Member) -> Result<bool> {
+        caller.require(&[Role::Acceptor])?;
+        let engine = running(&self.server.witness).await?;
+        Ok(engine.store.witnessed(member.node).iter().any(|mark| mark.member == member))
     }
 
     async fn exchange_marks(
@@ -281,6 +290,7 @@ impl log::Service for Calls {
     ) -> Result<DiskWatermark> {
         caller.require(&[Role::Acceptor])?;
         let engine = running_as(&self.server.trusted, member).await?;
+        access::check_history(&engine.store, mark.member)?;
         engine.witness(mark).await?;
         Ok(engine.store.mark())
     }

@@ -12,7 +12,7 @@ use silt_consensus::witness::{CatalogMark, Verdict};
 use super::index::{decode, encode};
 use crate::disk::{Disk, File, space_error};
 
-const NAME: &str = "catalog-mark";
+pub(super) const NAME: &str = "catalog-mark";
 /// A slot holds a length, and under a checksum this number, a count of writes, and the mark.
 const FORMAT: u32 = 1;
 const SLOT_BYTES: u64 = 16 << 10;

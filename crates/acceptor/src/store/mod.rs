@@ -11,6 +11,7 @@ mod catalog_witness;
 mod clock;
 mod committer;
 mod draws;
+mod enrolment;
 mod entry;
 mod extents;
 mod identity;
@@ -35,6 +36,7 @@ use catalog_witness::CatalogWitness;
 pub use clock::Now;
 use clock::StampClock;
 pub use committer::{Answer, Committer, Task};
+use enrolment::Standing;
 use entry::Entry;
 pub use identity::{Identity, MarkKey, is_same_stretch};
 pub use index::TOMBSTONE_LIFE;
@@ -48,6 +50,7 @@ use silt_base::{
     Error, Incarnation, Lsn, Member, Membership, NodeName, Result, TenantId, Term, TimelineId,
     TimelineSpec, planted,
 };
+use silt_consensus::enrolment::DiskPast;
 use silt_consensus::{
     Acceptor, Backpressure, DiskWatermark, Reply, Request, RequestContext, Status, Step,
     TimelineRecovery,
@@ -124,6 +127,7 @@ impl Draft {
 pub struct Store {
     pub clock: StampClock,
     pub catalog_witness: CatalogWitness,
+    pub standing: Standing,
     me: Member,
     key: MarkKey,
     is_new: bool,
@@ -180,6 +184,7 @@ impl Store {
         let mut store = Self {
             clock: StampClock::default(),
             catalog_witness,
+            standing: Standing::default(),
             me,
             key,
             is_new,
@@ -197,6 +202,9 @@ impl Store {
             segments,
         };
         store.may_be_old = store.consult_boot_witness(node_directory, first_sequence)?;
+        if is_new || store.past()? == DiskPast::Blank {
+            store.standing.note_belonging();
+        }
         let store = Arc::new(store);
         let committer = Committer::start(store.clone(), journal, first_sequence)?;
         Ok((store.clone(), committer, Reclaimer::new(store, unix_time)))

@@ -86,7 +86,7 @@ impl Store {
         Ok(())
     }
 
-    fn has_file(&self, name: &str) -> Result<bool> {
+    pub(super) fn has_file(&self, name: &str) -> Result<bool> {
         Ok(self.disk.names()?.iter().any(|it| it == name))
     }
 }

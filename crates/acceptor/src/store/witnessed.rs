@@ -30,6 +30,10 @@ pub struct Witnessed {
 }
 
 impl Witnessed {
+    pub fn is_empty(&self) -> bool {
+        self.latest.is_empty()
+    }
+
     /// In rising order.
     pub fn of(&self, node: NodeName) -> impl Iterator<Item = DiskWatermark> {
         self.earlier.get(&node).into_iter().flatten().chain(self.latest.get(&node)).copied()

@@ -42,6 +42,13 @@ impl AcceptorNames {
         Ok(names.filter(|name| !known.contains(name)).collect())
     }
 
+    pub async fn is_stored(&self, name: NodeName) -> Result<bool> {
+        match self.objects.head(&path_of(name)).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            found => found.map(|_| true).map_err(classify),
+        }
+    }
+
     pub async fn keep_current(&self, nodes: &Nodes) {
         loop {
             if let Err(error) = self.store(names_in(nodes)).await {

@@ -8,6 +8,7 @@ mod balance;
 mod clocks;
 mod diagnosis;
 mod drain;
+mod enrolment;
 pub mod hosts;
 mod known;
 mod marks;

@@ -14,6 +14,7 @@ use silt_base::{
     Member, Membership, MountedPath, NodeName, Place, PostgresVersion, Result, Shard, TenantId,
     TimelineId, checksum,
 };
+use silt_consensus::enrolment::DiskPast;
 
 use super::compute::ServerLog;
 use super::pages::Routes;
@@ -244,7 +245,8 @@ crate::service! {
     /// From an acceptor that has given its last reply. Replaces any earlier ticket of that node.
     fn leave_ticket(member: Member, number: u64) -> ();
 
-    /// From a starting acceptor: whether `boot` is the first run to show that ticket.
+    /// From a starting acceptor: whether `boot` is the first to show that ticket. A process that
+    /// carries on from the last one shows it under that one's name.
     fn spend_ticket(member: Member, number: u64, boot: BootId) -> bool;
 
     /// From an acceptor. Returns advice for each report, in order.
@@ -297,4 +299,8 @@ crate::service! {
 
     /// From a compute host: stores a writer's log, unless its timeline has ended.
     fn save_server_log(tenant: TenantId, timeline: TimelineId, log: ServerLog) -> ();
+
+    /// From a starting acceptor: whether its disk is of the cluster's present history, and not of one
+    /// that a restore has undone. It records nothing.
+    fn judge_disk(member: Member, past: DiskPast) -> bool;
 }

@@ -112,4 +112,7 @@ crate::service! {
     /// From a controller: has `member` store `shown` if it follows the mark that it holds. Returns
     /// the one that it holds then.
     fn witness_catalog(member: Member, shown: Option<CatalogMark>) -> CatalogMark;
+
+    /// From a peer that nobody else can tell if it belongs: whether this disk has a mark of `member`.
+    fn knows_disk(member: Member) -> bool;
 }

@@ -12,6 +12,7 @@ mod old_catalog;
 mod old_disks;
 mod places;
 mod reads;
+mod restores;
 mod storm;
 mod tickets;
 
@@ -248,6 +249,24 @@ fn a_live_writer_as_the_witness_of_a_disk_is_caught() {
     let run = || drop(stormy_old_disks(28_569));
     run();
     assert!(catch_unwind(|| planted::with("writer-is-a-witness", run)).is_err());
+}
+
+#[test]
+fn disks_that_joined_after_a_backup_spoil_no_restore() {
+    check_every_seed(|seed| match seed % 2 {
+        0 => restores::restore_the_cluster(seed / 2),
+        _ => restores::restore_the_catalog(seed / 2),
+    });
+}
+
+#[test]
+fn each_planted_bug_of_a_later_disk_is_caught() {
+    let check = |bug, run: fn(u64) -> u64| {
+        let seed = first_failure(0..SEEDS, |seed| planted::with(bug, || _ = run(seed)));
+        println!("{bug} is caught by seed {}", seed.unwrap_or_else(|| panic!("{bug} was missed")));
+    };
+    check("undone-disk-counts", restores::restore_the_cluster);
+    check("catalog-alone-judges-disks", restores::restore_the_catalog);
 }
 
 fn stormy_old_catalog(seed: u64) -> OldCatalog {

@@ -15,5 +15,6 @@ mod resumed;
 mod space;
 mod survivors;
 mod tails;
+mod undone;
 mod volumes;
 mod zones;

@@ -44,6 +44,7 @@ fn trace_nested_enums(tracer: &mut Tracer) {
         silt_consensus::RecoveryStatus,
         silt_consensus::TimelineState,
         silt_consensus::Trust,
+        silt_consensus::enrolment::DiskPast,
     );
 }
 

@@ -1,0 +1,69 @@
+//! The store's part in [`silt_consensus::enrolment`]: its past, and whom it may tell of that.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use silt_base::{NodeName, Result, TenantId, TimelineId};
+use silt_consensus::enrolment::DiskPast;
+
+use super::{LogId, Store, catalog_witness};
+
+/// An empty file, which is made once the disk's object is durable.
+const NAME: &str = "enrolled";
+
+/// What this process has learned of the history that its disk is from.
+#[derive(Default)]
+pub struct Standing {
+    belongs: AtomicBool,
+    /// The peers that have a mark of this disk, and so are of its history, whichever that is.
+    acquaintances: Mutex<BTreeSet<NodeName>>,
+}
+
+impl Standing {
+    /// Whether the disk is known to be of the cluster's present history.
+    pub fn belongs(&self) -> bool {
+        self.belongs.load(Ordering::Acquire)
+    }
+
+    pub fn note_belonging(&self) {
+        self.belongs.store(true, Ordering::Release);
+    }
+
+    /// Whether `peer` may be given this disk's marks, members and WAL.
+    pub fn shares_history_with(&self, peer: NodeName) -> bool {
+        self.belongs() || self.acquaintances.lock().contains(&peer)
+    }
+
+    pub fn note_acquaintance(&self, peer: NodeName) {
+        self.acquaintances.lock().insert(peer);
+    }
+}
+
+impl Store {
+    pub fn past(&self) -> Result<DiskPast> {
+        let (is_enrolled, has_catalog_mark) =
+            (self.has_file(NAME)?, self.has_file(catalog_witness::NAME)?);
+        let (tables, first) =
+            (self.tables.lock(), LogId { tenant: TenantId(0), timeline: TimelineId(0) });
+        let has_timelines = tables.open_timelines().next().is_some()
+            || !self.index.timelines_from(first, 1)?.is_empty();
+        Ok(if is_enrolled {
+            DiskPast::Enrolled
+        } else if has_timelines {
+            DiskPast::HasTimelines
+        } else if has_catalog_mark || !tables.summary.witnessed.is_empty() {
+            DiskPast::Witness
+        } else {
+            DiskPast::Blank
+        })
+    }
+
+    pub fn note_enrolled(&self) -> Result<()> {
+        if !self.has_file(NAME)? {
+            self.disk.create(NAME)?.sync()?;
+            self.disk.sync_names()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,98 @@
+//! Acceptors that joined after a backup: a restore of the cluster undoes their disks, and the loss
+//! of the catalog alone does not.
+
+use std::fs;
+
+use futures::future::join_all;
+use silt_testkit::{Cluster, run, until};
+use tokio::process::Command;
+
+const FIRST: [&str; 3] = ["acceptor-1", "acceptor-2", "acceptor-3"];
+const LATER: [&str; 2] = ["acceptor-4", "acceptor-5"];
+const BACKED_UP: [&str; 5] = ["controller-1", "objects", "acceptor-1", "acceptor-2", "acceptor-3"];
+const NOTES: &str = "select note from notes order by note";
+
+/// A stopped cluster, in which two acceptors have been replaced since its backup.
+async fn cluster_with_later_acceptors(are_of_release_0_2: bool) -> Cluster {
+    let cluster = Cluster::builder().embedded().arguments("--pageservers 1").start().await;
+    cluster.create_tenant("shop").await.execute("create table notes as select 'first' note").await;
+    cluster.silt("down").await;
+    fs::create_dir(cluster.dir().join("backup")).unwrap();
+    let mut copy = Command::new("cp");
+    run(copy.arg("-a").args(BACKED_UP).arg("backup").current_dir(cluster.dir())).await.success();
+
+    cluster.silt("up --detach --acceptors 5").await;
+    cluster.silt("node drain acceptor-1").await;
+    cluster.silt("node drain acceptor-2").await;
+    cluster.connect("shop/main").await.execute("insert into notes values ('later')").await;
+    cluster.silt("down").await;
+    if are_of_release_0_2 {
+        fs::remove_dir_all(cluster.dir().join("objects/acceptor-disks")).ok();
+        for node in LATER {
+            fs::remove_file(cluster.dir_of(node).join("journal/enrolled")).ok();
+        }
+    }
+    cluster
+}
+
+fn put_back(cluster: &Cluster, parts: &[&str]) {
+    for part in parts {
+        fs::remove_dir_all(cluster.dir().join(part)).unwrap();
+        fs::rename(cluster.dir().join("backup").join(part), cluster.dir().join(part)).unwrap();
+    }
+}
+
+fn given_up(cluster: &Cluster) -> Vec<&'static str> {
+    let all = FIRST.into_iter().chain(LATER);
+    all.filter(|node| cluster.dir_of(node).join("given-up").exists()).collect()
+}
+
+/// The later acceptors start first, and vouch for each other while there is no controller.
+async fn check_restore(are_of_release_0_2: bool) {
+    let cluster = cluster_with_later_acceptors(are_of_release_0_2).await;
+    put_back(&cluster, &BACKED_UP);
+    join_all(LATER.map(|node| cluster.start_node(node))).await;
+    join_all(FIRST.map(|node| cluster.start_node(node))).await;
+    assert_eq!(given_up(&cluster), [""; 0]);
+    cluster.silt("up --detach").await;
+    until("two disks are given up", async || given_up(&cluster).len() >= 2).await;
+
+    cluster.connect("shop/main").await.execute("insert into notes values ('restored')").await;
+    cluster.silt("node drain acceptor-1").await;
+    cluster.silt("compute stop shop/main --kill").await;
+    assert_eq!(cluster.connect("shop/main").await.rows(NOTES).await, ["first", "restored"]);
+    assert_eq!(given_up(&cluster), LATER);
+}
+
+async fn check_old_catalog(are_of_release_0_2: bool) {
+    let cluster = cluster_with_later_acceptors(are_of_release_0_2).await;
+    put_back(&cluster, &["controller-1"]);
+    let refusal = cluster.try_silt("node start controller-1").await.stderr;
+    let (mut start, lost) =
+        (cluster.command("node start controller-1"), refusal.split_whitespace().last());
+    run(start.env("SILT_LOST_CATALOG_EDITION", lost.unwrap())).await.success();
+    cluster.silt("up --detach").await;
+    until("its WAL is found", async || cluster.api().await.lsn("shop", "main").await.is_ok()).await;
+    assert_eq!(cluster.connect("shop/main").await.rows(NOTES).await, ["first", "later"]);
+    assert_eq!(given_up(&cluster), [""; 0]);
+}
+
+#[tokio::test]
+async fn disks_that_an_accepted_catalog_lacks_are_let_in() {
+    check_old_catalog(false).await;
+}
+
+#[tokio::test]
+async fn disks_of_release_0_2_that_an_accepted_catalog_lacks_are_let_in() {
+    check_old_catalog(true).await;
+}
+
+#[tokio::test]
+async fn disks_that_a_restore_undid_count_for_nothing() {
+    check_restore(false).await;
+}
+
+#[tokio::test]
+async fn disks_of_release_0_2_that_a_restore_undid_count_for_nothing() {
+    check_restore(true).await;
+}
