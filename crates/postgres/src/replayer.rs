@@ -13,7 +13,7 @@ impl Replay for Replayer {
     fn replay(&self, key: Key, base: Option<Bytes>, records: &[(Lsn, Bytes)]) -> Result<Bytes> {
         let value = match (key.kind, base) {
             (_, Some(base)) if records.is_empty() => Ok(base),
-            (Key::STRIPED, base) => redo::replay(base.as_deref(), records),
+            (Key::STRIPED, base) => redo::replay_stored(key, base.as_deref(), records),
             (key::FREE_SPACE, base) => free_space::replay(base.as_deref(), records),
             (key::STATUS, base) => slru::replay(base.as_deref(), records),
             _ => Err(Error::damaged("this kind of key has no deltas")),

@@ -6,10 +6,7 @@
 use std::sync::Mutex;
 
 use crate::link::lock;
-use crate::path::{self, PagedPath, TABLESPACES};
-
-/// `DEFAULTTABLESPACE_OID`.
-const DEFAULT_TABLESPACE: u32 = 1663;
+use crate::path::{self, DatabaseDirectory, PagedPath};
 
 /// `RelFileLocator`, which Postgres 15 calls `RelFileNode`.
 #[repr(C)]
@@ -22,12 +19,8 @@ pub struct Locator {
 
 impl Locator {
     fn of(path: &PagedPath) -> Option<Self> {
-        let (tablespace, database) = match path.directory.split('/').collect::<Vec<_>>()[..] {
-            ["base", database] => (DEFAULT_TABLESPACE, database),
-            [TABLESPACES, tablespace, _, database] => (tablespace.parse().ok()?, database),
-            _ => return None,
-        };
-        Some(Self { tablespace, database: database.parse().ok()?, relation: path.number? })
+        let DatabaseDirectory { tablespace, database } = DatabaseDirectory::parse(path.directory)?;
+        Some(Self { tablespace, database, relation: path.number? })
     }
 }
 

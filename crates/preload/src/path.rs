@@ -13,6 +13,8 @@ pub const NOTIFICATIONS: &str = "pg_notify";
 pub const ORIGINS_FILES: [&str; 2] =
     ["pg_logical/replorigin_checkpoint.tmp", "pg_logical/replorigin_checkpoint"];
 pub const TABLESPACES: &str = "pg_tblspc";
+/// `DEFAULTTABLESPACE_OID`.
+const DEFAULT_TABLESPACE: u32 = 1663;
 
 const SLRU_DIRECTORIES: [&str; 4] =
     ["pg_xact", "pg_multixact/offsets", "pg_multixact/members", "pg_commit_ts"];
@@ -60,6 +62,24 @@ pub struct PagedPath<'a> {
     pub kind: Kind,
     /// The relfilenode or the segment's number, if storage can have a file of this name.
     pub number: Option<u32>,
+}
+
+/// A database's directory in one tablespace.
+#[derive(Clone, Copy)]
+pub struct DatabaseDirectory {
+    pub tablespace: u32,
+    pub database: u32,
+}
+
+impl DatabaseDirectory {
+    pub fn parse(path: &str) -> Option<Self> {
+        let (tablespace, database) = match path.split('/').collect::<Vec<_>>()[..] {
+            ["base", database] => (DEFAULT_TABLESPACE, database),
+            [TABLESPACES, tablespace, _, database] => (tablespace.parse().ok()?, database),
+            _ => return None,
+        };
+        Some(Self { tablespace, database: database.parse().ok()? })
+    }
 }
 
 impl Directory {

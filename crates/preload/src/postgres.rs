@@ -12,6 +12,7 @@ macro_rules! call {
     }};
 }
 
+pub mod databases;
 pub mod extensions;
 pub mod init_forks;
 pub mod interrupts;

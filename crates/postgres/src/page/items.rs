@@ -53,6 +53,14 @@ impl Page {
         self.allocate(layout, slot, length)
     }
 
+    /// Adds unused slots until there are `count`.
+    pub fn pad_slots(&mut self, count: u16) -> Result<()> {
+        (self.slot_count()? + 1..=count).try_for_each(|slot| {
+            self.open_slot(slot)?;
+            self.set_line_pointer(slot, LinePointer::UNUSED)
+        })
+    }
+
     /// Replaces an item where it lies, whatever the new one's size.
     pub fn replace_item(&mut self, slot: u16, item: &[u8]) -> Result<()> {
         let layout = self.layout()?;

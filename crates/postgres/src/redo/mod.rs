@@ -27,13 +27,15 @@ mod translation;
 pub mod visibility;
 
 use bytes::Bytes;
-use silt_base::{Error, Lsn, Result, Value};
+use silt_base::{Error, Key, Lsn, Result, Value};
 
 pub use self::btree::{BtreeLeaf, BtreeStep, LeafEntry};
 use self::delta::Deltas;
+use self::edit::Edit;
 pub use self::heap::restore_hints;
 use self::translation::Translation;
 use crate::PageId;
+use crate::legacy::pruned_copies;
 use crate::page::Page;
 use crate::wal::operation::xlog;
 use crate::wal::record::{Manager, Record};
@@ -98,6 +100,31 @@ pub fn replay(base: Option<&[u8]>, deltas: &[(Lsn, Bytes)]) -> Result<Bytes> {
     }
     for (position, delta) in deltas {
         apply(&mut page, *position, delta)?;
+    }
+    Ok(Bytes::from_owner(Replayed(page)))
+}
+
+/// [`replay`] for the stored page at `key`, which may be [one that an earlier release
+/// copied](pruned_copies).
+pub fn replay_stored(key: Key, base: Option<&[u8]>, deltas: &[(Lsn, Bytes)]) -> Result<Bytes> {
+    replay(base, deltas).or_else(|error| {
+        // A copy begins with an image.
+        let copy = base.and_then(|base| replay_pruned_copy(key, base, deltas).ok());
+        copy.ok_or(error)
+    })
+}
+
+fn replay_pruned_copy(key: Key, base: &[u8], deltas: &[(Lsn, Bytes)]) -> Result<Bytes> {
+    let mut page = Box::new(Page::from_bytes(base)?);
+    for (position, delta) in deltas {
+        delta::for_each_edit(delta, |edit| {
+            if let Edit::Heap(edit) = &edit
+                && let Some(count) = pruned_copies::slots_before(key, edit)
+            {
+                page.pad_slots(count)?;
+            }
+            edit.apply(&mut page, *position)
+        })?;
     }
     Ok(Bytes::from_owner(Replayed(page)))
 }

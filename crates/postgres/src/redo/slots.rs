@@ -6,7 +6,7 @@ use silt_base::Result;
 use crate::reader::Reader;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Slots<'a>(#[serde(with = "serde_bytes")] &'a [u8]);
+pub(crate) struct Slots<'a>(#[serde(with = "serde_bytes")] &'a [u8]);
 
 impl<'a> Slots<'a> {
     pub fn read(reader: &mut Reader<'a>, count: impl Into<usize>) -> Result<Self> {

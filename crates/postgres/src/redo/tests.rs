@@ -1,13 +1,15 @@
 //! What a running Postgres cannot be made to show. The rest is in `tests/replay.rs`.
 
-use silt_base::ErrorKind;
+use silt_base::{ErrorKind, Replay};
 
 use super::delta::Delta;
-use super::edit::Edit;
 use super::gin::GinEdit;
+use super::heap::edit::{HeapEdit, NewTuple};
+use super::slots::Slots;
 use super::visibility::{BOTH_BITS, VisibilityEdit};
 use super::*;
-use crate::page::{HEADER_BYTES, PAGE_BYTES, header};
+use crate::page::{HEADER_BYTES, PAGE_BYTES, Tid, header};
+use crate::reader::Reader;
 
 fn bytes_of(value: Value) -> Bytes {
     let (Value::Delta(bytes) | Value::Seed(bytes) | Value::Image(bytes)) = value;
@@ -90,4 +92,32 @@ fn a_gin_leaf_of_plain_rows_is_compressed_by_its_first_change() {
     let segment = [&first[..], &[3, 0], &[5, 0xFC, 0x0F], &[0]].concat();
     assert_eq!(page.bytes()[32..page.get(header::LOWER).into()], segment);
     assert_eq!(page.bytes()[PAGE_BYTES - 4..], [0, 0, posting_leaf | compressed, 0]);
+}
+
+#[test]
+fn a_catalog_page_that_an_earlier_release_copied_pruned_takes_the_records_of_the_unpruned_one() {
+    let insert = |slot| {
+        let (tid, body) = (Tid { block: 0, slot }, &[slot as u8; 9]);
+        let new = NewTuple { tid, xmin: 9, xmax: 0, infomask2: 1, flags: 0, hoff: 24, body };
+        (Lsn(8), delta_of([HeapEdit::Insert(new).into()]))
+    };
+    let [none, unused] = [&[][..], &[2, 0, 3, 0]].map(|slots| Slots::rest(Reader::new(slots)));
+    let prune =
+        || (Lsn(8), delta_of([HeapEdit::Prune { redirected: none, dead: none, unused }.into()]));
+    let copied = replay(Some(Page::empty(0).bytes()), &[1, 2, 3].map(insert)).unwrap();
+    let stored = replay(Some(&copied), &[prune()]).unwrap();
+    let read = |object, records: &[_]| {
+        let key = Key { kind: Key::STRIPED, object, ..Key::MIN };
+        crate::Replayer.replay(key, Some(stored.clone()), records)
+    };
+    let contents = |bytes: Bytes| {
+        let layout = Page::from_bytes(&bytes).unwrap().layout().unwrap();
+        [&bytes[..layout.lower], &bytes[layout.upper..]].concat()
+    };
+
+    for records in [&[prune()][..], &[insert(4), prune()]] {
+        let in_postgres = contents(replay(Some(&copied), records).unwrap());
+        assert_eq!(contents(read(crate::catalog::PG_CLASS, records).unwrap()), in_postgres);
+    }
+    assert_eq!(read(20_000, &[insert(4)]).unwrap_err().kind(), ErrorKind::Damaged);
 }

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use libc::{DIR, dirent};
 use rustix::io::Errno;
 
-use super::relative;
+use super::{databases, relative};
 use crate::link::lock;
 use crate::path::WAL_DIRECTORY;
 
@@ -22,11 +22,15 @@ struct Listing {
 
 interpose! { compute;
     fn [mkdir](path: *const c_char, mode: libc::mode_t) -> c_int {
-        compute.limits.admit_directory(relative(compute, path)?).err().map(Err)
+        let path = relative(compute, path)?;
+        databases::before_making(path);
+        compute.limits.admit_directory(path).err().map(Err)
     }
 
     fn [opendir](path: *const c_char) -> *mut DIR {
-        let names = match compute.list(relative(compute, path)?) {
+        let directory = relative(compute, path)?;
+        databases::before_listing(directory);
+        let names = match compute.list(directory) {
             Ok(names) => Some(names).filter(|names| !names.is_empty())?,
             Err(error) => return Some(Err(error)),
         };
@@ -55,9 +59,16 @@ interpose! { compute;
     }
 
     fn [rmdir](path: *const c_char) -> c_int {
-        match compute.list(relative(compute, path).filter(|&path| path != WAL_DIRECTORY)?) {
-            Ok(names) => (!names.is_empty()).then_some(Err(Errno::NOTEMPTY)),
-            Err(error) => Some(Err(error)),
+        let directory = relative(compute, path).filter(|&path| path != WAL_DIRECTORY)?;
+        match compute.list(directory).map(|names| names.is_empty()) {
+            Ok(true) => {}
+            Ok(false) => return Some(Err(Errno::NOTEMPTY)),
+            Err(error) => return Some(Err(error)),
         }
+        let result = libc_function!(rmdir(*const c_char) -> c_int)(path);
+        if result == 0 {
+            databases::after_removing(directory);
+        }
+        Some(Ok(result))
     }
 }

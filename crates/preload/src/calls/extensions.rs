@@ -74,7 +74,13 @@ unsafe extern "C" fn on_utility(
     }
     let is_creating = command == c"CREATE EXTENSION";
     IS_CREATING.store(is_creating, Relaxed);
-    if is_creating { unsafe { extensions::with_hints(run) } } else { run() }
+    super::databases::begin_command(command);
+    if is_creating {
+        unsafe { extensions::with_hints(run) }
+    } else {
+        run()
+    }
+    super::databases::end_command();
 }
 
 unsafe extern "C" fn on_function(id: u32) -> bool {

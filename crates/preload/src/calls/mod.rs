@@ -37,6 +37,7 @@ macro_rules! libc_function {
 }
 
 mod contents;
+mod databases;
 mod directories;
 mod extensions;
 mod identity;

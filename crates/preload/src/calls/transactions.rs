@@ -13,6 +13,7 @@ use crate::session::{Commit, Event};
 
 /// Of `XactEvent` and `SubXactEvent`, in `xact.h`. All up to `PREPARE` end the transaction.
 const COMMIT: c_int = 0;
+const ABORT: c_int = 2;
 const PREPARE: c_int = 4;
 const PRE_COMMIT: c_int = 5;
 const PRE_PREPARE: c_int = 7;
@@ -32,6 +33,9 @@ pub unsafe fn follow() {
 
 unsafe extern "C" fn on_transaction(event: c_int, _: *mut c_void) {
     let Some(compute) = COMPUTE.get() else { return };
+    if event == ABORT {
+        super::databases::end_command();
+    }
     if matches!(event, PRE_COMMIT | PRE_PREPARE) {
         while let Some((relation, bytes)) = compute.next_init_fork() {
             unsafe { postgres::init_forks::log_missing_pages(relation, bytes) };

@@ -1,6 +1,6 @@
 //! Tables. Their records outgrew one resource manager, so there are two.
 
-mod edit;
+pub(super) mod edit;
 mod hints;
 mod maintenance;
 mod rows;
@@ -8,7 +8,7 @@ pub(crate) mod tuple;
 
 use silt_base::{PostgresVersion, Result};
 
-pub(super) use self::edit::HeapEdit;
+pub(crate) use self::edit::HeapEdit;
 pub use self::hints::restore_hints;
 pub(crate) use self::maintenance::Pruning;
 use super::translation::Translation;

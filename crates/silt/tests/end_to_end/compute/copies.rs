@@ -6,7 +6,7 @@ use silt_testkit::{Cluster, Session};
 const SEQUENCES: [(&str, i64, &str); 3] =
     [("plain", 1, ""), ("wide", 1000, "CACHE 3"), ("falling", -7, "")];
 
-async fn connect(cluster: &Cluster, branch: &str, database: &str) -> Session {
+pub async fn connect(cluster: &Cluster, branch: &str, database: &str) -> Session {
     let url = cluster.url(&format!("{branch} --admin")).await;
     let separator = if url.contains('?') { '&' } else { '?' };
     Session::connect(&format!("{url}{separator}dbname={database}")).await

@@ -5,6 +5,7 @@ mod admission;
 mod clean_stops;
 mod copies;
 mod extensions;
+mod file_copies;
 mod fills;
 mod host;
 mod interruptions;
