@@ -9,7 +9,7 @@ use crate::format::Format;
 use crate::key::Database;
 use crate::page::{Field, Page, Scalar};
 use crate::redo::heap::tuple;
-use crate::slru::{self, Outcome};
+use crate::slru::{self, Outcome, Slru};
 use crate::{Fork, Store, state};
 
 pub const PG_CLASS: u32 = 1259;
@@ -24,6 +24,10 @@ pub const LABELLED_CLASS: Field<u32> = Field::at(4);
 const PAGES_PER_READ: usize = 256;
 /// Transaction ids below this are Postgres's own, and committed.
 const FIRST_NORMAL_XID: u32 = 3;
+/// `MultiXactStatusNoKeyUpdate`. Members with a lower status only lock.
+const FIRST_UPDATING_MODE: u8 = 4;
+/// Bounds the search in a malformed multixact.
+const MEMBERS_MAX: u32 = 1 << 16;
 
 /// A version of a catalog's row that is current, or will be if its transaction commits.
 pub struct Version<T> {
@@ -54,13 +58,13 @@ pub struct Catalog<'a, S> {
     store: &'a S,
     at: Lsn,
     database: Database,
-    /// The page of `pg_xact` that was read last.
-    xact_page: Option<(Key, Bytes)>,
+    /// The page of each [`Slru`] that was read last.
+    status_pages: [Option<(Key, Bytes)>; Slru::ALL.len()],
 }
 
 impl<'a, S: Store> Catalog<'a, S> {
     pub fn new(store: &'a S, at: Lsn, database: Database) -> Self {
-        Self { store, at, database, xact_page: None }
+        Self { store, at, database, status_pages: Default::default() }
     }
 
     /// [`Self::scan`] for a catalog whose file the relation map names.
@@ -92,12 +96,16 @@ impl<'a, S: Store> Catalog<'a, S> {
             for bytes in self.store.get_many(&keys, self.at).await?.into_iter().flatten() {
                 for (lifetime, oid, value) in rows_of(&bytes, &select) {
                     let inserted = self.outcome(lifetime.xmin, lifetime.is_xmin_committed).await?;
-                    let deleted = self.outcome(lifetime.deleter, false).await?;
+                    let deleter = match lifetime.deleting_multi {
+                        Some(multi) => self.updater_in(multi).await?.unwrap_or(0),
+                        None => lifetime.deleter,
+                    };
+                    let deleted = self.outcome(deleter, false).await?;
                     let is_dead = inserted == Some(Outcome::Aborted)
                         || deleted == Some(Outcome::Committed)
-                        || lifetime.deleter == lifetime.xmin;
+                        || deleter == lifetime.xmin;
                     let pending = inserted.is_none().then_some(lifetime.xmin);
-                    let pending_deleter = deleted.is_none().then_some(lifetime.deleter);
+                    let pending_deleter = deleted.is_none().then_some(deleter);
                     let version = Version { oid, value, pending, pending_deleter };
                     versions.extend((!is_dead).then_some(version));
                 }
@@ -114,11 +122,40 @@ impl<'a, S: Store> Catalog<'a, S> {
         if is_hinted || xid < FIRST_NORMAL_XID {
             return Ok(Some(Outcome::Committed));
         }
-        let key = slru::outcome_key(xid);
-        if self.xact_page.as_ref().is_none_or(|(held, _)| *held != key) {
-            self.xact_page = Some((key, self.store.get(key, self.at).await?.unwrap_or_default()));
+        Ok(slru::outcome_in(self.status_page(Slru::Xact, xid).await?, xid))
+    }
+
+    /// The member of `multi` that deleted or updated its tuple. There is at most one.
+    async fn updater_in(&mut self, multi: u32) -> Result<Option<u32>> {
+        let Some(first) = self.first_member(multi).await? else { return Ok(None) };
+        let end = match self.first_member(multi.wrapping_add(1).max(1)).await? {
+            Some(end) => end,
+            // The last one of an imported directory.
+            None => state::read::<state::Counters>(self.store, self.at).await?.next_member,
+        };
+        for index in 0..end.wrapping_sub(first).min(MEMBERS_MAX) {
+            let offset = first.wrapping_add(index);
+            match slru::member_in(self.status_page(Slru::MultiMembers, offset).await?, offset) {
+                Some((xid, FIRST_UPDATING_MODE..)) => return Ok(Some(xid)),
+                Some(_) => {}
+                None => break,
+            }
         }
-        Ok(self.xact_page.as_ref().and_then(|(_, page)| slru::outcome_in(page, xid)))
+        Ok(None)
+    }
+
+    async fn first_member(&mut self, multi: u32) -> Result<Option<u32>> {
+        Ok(slru::offset_in(self.status_page(Slru::MultiOffsets, multi).await?, multi))
+    }
+
+    /// The page that has `entry`. It is empty if there is none.
+    async fn status_page(&mut self, slru: Slru, entry: u32) -> Result<&[u8]> {
+        let ((key, _), held) = (slru.locate(entry), &mut self.status_pages[slru as usize]);
+        let page = match held.take() {
+            Some((of, page)) if of == key => page,
+            _ => self.store.get(key, self.at).await?.unwrap_or_default(),
+        };
+        Ok(&held.insert((key, page)).1)
     }
 }
 

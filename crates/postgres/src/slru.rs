@@ -8,7 +8,7 @@ use bytes::{BufMut, Bytes};
 use silt_base::{Change, Error, Key, KeyRange, Lsn, Result, Value};
 
 use crate::key;
-use crate::page::PAGE_BYTES;
+use crate::page::{Field, PAGE_BYTES};
 use crate::reader::Reader;
 
 pub const SEGMENT_PAGES: u32 = 32;
@@ -74,7 +74,7 @@ impl Slru {
     }
 
     /// The page of an entry, and its index there.
-    fn locate(self, entry: u32) -> (Key, u32) {
+    pub(crate) fn locate(self, entry: u32) -> (Key, u32) {
         (self.key(entry / self.entries_per_page()), entry % self.entries_per_page())
     }
 
@@ -146,6 +146,25 @@ pub fn outcome_in(page: &[u8], xid: u32) -> Option<Outcome> {
     [Outcome::Committed, Outcome::Aborted].into_iter().find(|outcome| *outcome as u8 == bits)
 }
 
+/// Where the members of `multi` begin, by its page of `pg_multixact/offsets`. Zero is no offset.
+pub(crate) fn offset_in(page: &[u8], multi: u32) -> Option<u32> {
+    let (_, index) = Slru::MultiOffsets.locate(multi);
+    Field::at((index * OFFSET_BYTES) as usize).read(page).ok().filter(|offset| *offset != 0)
+}
+
+/// The transaction and the lock mode at `offset`, by its page of `pg_multixact/members`.
+pub(crate) fn member_in(page: &[u8], offset: u32) -> Option<(u32, u8)> {
+    let (_, mode_at, xid_at) = locate_member(offset);
+    Some((Field::at(xid_at as usize).read(page).ok()?, *page.get(mode_at as usize)?))
+}
+
+/// The page of a member, and where its lock mode and its transaction lie there.
+fn locate_member(offset: u32) -> (Key, u32, u32) {
+    let (page, index) = Slru::MultiMembers.locate(offset);
+    let (group, member) = (index / GROUP_MEMBERS * GROUP_BYTES, index % GROUP_MEMBERS);
+    (page, group + member, group + GROUP_MEMBERS + member * 4)
+}
+
 /// How many transactions a page of `pg_xact` shows as committed.
 pub(crate) fn commits_on(page: &[u8]) -> u32 {
     page.iter().map(|byte| (byte & !(byte >> 1) & 0b0101_0101).count_ones()).sum()
@@ -168,10 +187,9 @@ impl Patches {
     }
 
     pub fn set_member(&mut self, offset: u32, xid: u32, mode: u8) {
-        let (page, index) = Slru::MultiMembers.locate(offset);
-        let (group, member) = (index / GROUP_MEMBERS * GROUP_BYTES, index % GROUP_MEMBERS);
-        self.copy(page, group + member, &[mode]);
-        self.copy(page, group + GROUP_MEMBERS + member * 4, &xid.to_le_bytes());
+        let (page, mode_at, xid_at) = locate_member(offset);
+        self.copy(page, mode_at, &[mode]);
+        self.copy(page, xid_at, &xid.to_le_bytes());
     }
 
     pub fn set_commit_time(&mut self, xid: u32, time: i64, origin: u16) {

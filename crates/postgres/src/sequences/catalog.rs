@@ -69,5 +69,7 @@ fn join(classes: &[Version<u32>], rows: &[Version<u64>]) -> Increments {
     // A pending `GRANT`, say, names the same file as the committed version, which comes last.
     let (pending, committed): (Vec<_>, Vec<_>) =
         classes.iter().partition(|class| class.pending.is_some());
-    pending.into_iter().chain(committed).filter_map(increment).collect()
+    // Of a transaction's versions only the last can come to count. Earlier ones may name its file too.
+    let last = pending.into_iter().filter(|class| class.pending_deleter.is_none());
+    last.chain(committed).filter_map(increment).collect()
 }

@@ -75,16 +75,20 @@ pub struct Lifetime {
     pub is_xmin_committed: bool,
     /// Zero if there is none, or if `xmax` is a multixact.
     pub deleter: u32,
+    /// `xmax`, if that is a multixact of which one member deleted or updated the tuple.
+    pub deleting_multi: Option<u32>,
 }
 
 impl Lifetime {
     pub fn of(tuple: &[u8]) -> Result<Self> {
         let flags = INFOMASK.read(tuple)?;
-        let is_deleted = flags & (XMAX_INVALID | XMAX_IS_MULTI) == 0 && !is_only_locked(tuple)?;
+        let is_deleted = flags & XMAX_INVALID == 0 && !is_only_locked(tuple)?;
+        let (xmax, is_multi) = (XMAX.read(tuple)?, flags & XMAX_IS_MULTI != 0);
         Ok(Self {
             xmin: XMIN.read(tuple)?,
             is_xmin_committed: flags & XMIN_COMMITTED != 0,
-            deleter: if is_deleted { XMAX.read(tuple)? } else { 0 },
+            deleter: if is_deleted && !is_multi { xmax } else { 0 },
+            deleting_multi: (is_deleted && is_multi).then_some(xmax),
         })
     }
 }

@@ -165,3 +165,56 @@ async fn a_sequence_that_subtransactions_changed_never_repeats_a_value() {
     let is_in_step = |step: i64| step % 100 == 0 && (100..=4000).contains(&step);
     assert!(steps.iter().all(|(_, step)| is_in_step(*step)), "{steps:?}");
 }
+
+/// How far the next value of `ids` in a fork is from the last that a prepared transaction took.
+async fn step_in_a_fork_after(preparation: &[&str], change: &str) -> i64 {
+    let builder = Cluster::builder().setting("SILT_POSTGRES_SETTINGS", "autovacuum=off");
+    let cluster = builder.start().await;
+    cluster.silt("tenant create shop").await;
+    let session = cluster.connect("shop/main --admin").await;
+    session.execute("SET search_path = public").await;
+    for statement in preparation {
+        session.execute(statement).await;
+    }
+    session.execute(&format!("BEGIN; {change}")).await;
+    let used = session.number("SELECT max(nextval('ids')) FROM generate_series(1, 8)").await;
+    session.execute("PREPARE TRANSACTION 'open'").await;
+
+    cluster.silt("branch create shop/fork").await;
+    let fork = cluster.connect("shop/fork --admin").await;
+    fork.execute("COMMIT PREPARED 'open'").await;
+    fork.number("SELECT nextval('public.ids')").await - used
+}
+
+#[tokio::test]
+async fn a_sequence_whose_last_pending_row_lies_on_an_earlier_page_never_repeats_a_value() {
+    let preparation = [
+        "CREATE SCHEMA filler; DO $$ BEGIN FOR n IN 1..200 LOOP
+            EXECUTE format('CREATE VIEW filler.v%s AS SELECT', n); END LOOP; END $$",
+        "CREATE UNLOGGED SEQUENCE ids; DROP SCHEMA filler CASCADE",
+        "VACUUM pg_class",
+    ];
+    let change = "ALTER SEQUENCE ids INCREMENT 100; SELECT nextval('ids');
+        SAVEPOINT a; ALTER SEQUENCE ids SET LOGGED; SAVEPOINT b;
+        DO $$ DECLARE start tid = (SELECT ctid FROM pg_class WHERE relname = 'ids'); BEGIN
+            FOR n IN 1..200 LOOP
+                GRANT USAGE ON ids TO PUBLIC;
+                IF (SELECT ctid < start FROM pg_class WHERE relname = 'ids') THEN RETURN; END IF;
+            END LOOP;
+            RAISE 'the row has not moved';
+        END $$";
+    let step = step_in_a_fork_after(&preparation, change).await;
+    assert!(step > 0 && step % 100 == 0, "{step}");
+}
+
+#[tokio::test]
+async fn a_sequence_whose_old_increment_a_multixact_ended_never_repeats_a_value() {
+    let preparation = [
+        "CREATE SEQUENCE ids",
+        "BEGIN; SELECT FROM pg_sequence FOR SHARE;
+         SAVEPOINT a; ALTER SEQUENCE ids INCREMENT 100; COMMIT",
+        "SELECT nextval('ids'); ALTER SEQUENCE ids START 5",
+    ];
+    let step = step_in_a_fork_after(&preparation, "").await;
+    assert!(step > 0 && step % 100 == 0, "{step}");
+}
