@@ -98,7 +98,7 @@ impl Reads {
         let all = target.eldest().start..=head;
         match moment {
             Moment::Position(_) => Ok(history::last_record(store, moment.bound(head)).await?.end),
-            Moment::LastCommit => history::last_commit(store, all).await,
+            Moment::LastCommit => history::last_outcome(store, all).await,
             Moment::HostTime(time) => silt_postgres::legacy::position_at(store, time, all).await,
         }
     }

@@ -87,7 +87,8 @@ pub struct Changes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Moment {
     Position(Lsn),
-    /// The end of the last commit record.
+    /// The end of the last commit record, or of a later one that changed which transactions are
+    /// prepared. Page servers of 0.2 give the commit in any case.
     LastCommit,
     /// The end of the last commit that its host dated by this time, for WAL that has no stamps.
     HostTime(SystemTime),

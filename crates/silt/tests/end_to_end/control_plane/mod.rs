@@ -13,6 +13,7 @@ mod late_requests;
 mod minority;
 mod names;
 mod old_catalog;
+mod prepared_times;
 mod quotas;
 mod replicas;
 mod restarts;
