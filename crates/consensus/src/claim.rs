@@ -36,9 +36,11 @@ pub struct LockId {
     pub inode: u64,
 }
 
-/// What a [`Goal::Lead`](crate::Goal) does about claims. The default makes none, and yields to any.
+/// Whom a candidate may depose. The default makes no claim, and yields to nothing but a claim.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Candidacy {
+    /// If set, it fails as `Superseded` rather than depose a writer elected after this term.
+    pub deposes_through: Option<Term>,
     /// The term of a claim whose holder is known to have let go. Then so have all before it.
     pub released: Term,
     pub claimant: Option<ClaimHolder>,

@@ -5,6 +5,7 @@
 //! `docs/internals/log.md` explains why the rules are safe.
 
 mod acceptor;
+mod asynchronous;
 mod claim;
 mod client;
 pub mod dates;
@@ -20,6 +21,7 @@ mod uptime;
 pub mod witness;
 
 pub use acceptor::{Acceptor, Head, Record, RequestContext, Step};
+pub use asynchronous::UnsavedCommits;
 pub use claim::{Candidacy, Claim, ClaimHolder, LockId};
 pub use client::{Client, Goal, OperationOutcome, Proposer, QuorumOperation};
 pub use history::{LastLogPosition, TermHistory, TermLsn};

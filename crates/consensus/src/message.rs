@@ -83,7 +83,8 @@ pub enum Action {
 pub enum Intent {
     /// To write. Deposes anyone.
     Write,
-    /// To go on writing. Refused once a writer later than `after` has been adopted.
+    /// To go on writing, or to fence only that writer. Refused once a writer later than `after` has
+    /// been adopted.
     Continue { after: Term },
     /// To decide where the log ends. Refused while a writer is heard.
     Settle,
@@ -138,7 +139,7 @@ pub struct Status {
     /// How long ago a writer was last heard.
     pub silence: Duration,
     /// The furthest [`Request::asynchronous_commit`] of that writer. The server sets it, and keeps it
-    /// only in memory: it is [`Lsn::MAX`] if that has lost it.
+    /// only in memory: it is [`Lsn::MAX`] until that writer is heard.
     pub asynchronous_commit: Lsn,
     pub room: Backpressure,
     /// The server sets it, with [`crate::TimelineRecovery::qualify`].

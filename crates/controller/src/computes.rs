@@ -3,6 +3,7 @@
 //! Unless a compute is meant to stop, its lease ends only on its host's word, or when nobody
 //! reaches that host. Ending it kills the compute.
 
+mod asynchronous;
 mod claims;
 
 use std::collections::{HashMap, HashSet};
@@ -19,13 +20,10 @@ use silt_wire::{Dialer, Role};
 
 use crate::cluster::{Nodes, Shards};
 use crate::history;
-use crate::rows::{self, Compute, Key, Row, Rows, Slot, Transaction};
+use crate::rows::{self, Compute, Key, Row, Rows, Slot, Timeline, Transaction};
 
 /// For calls that a live host answers at once.
 const PROMPT_ANSWER: Duration = Duration::from_secs(2);
-/// A fork waits this long for a word from its parent's host.
-const SILENT_AFTER: Duration = Duration::from_millis(750);
-const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A compute that its host has not heard of by now was recorded by a controller that then failed.
 const START_WITHIN: Duration = Duration::from_secs(60);
 
@@ -55,28 +53,6 @@ impl Computes {
     pub async fn admit_clients(&self, compute: &Compute) -> Result<ComputeInfo> {
         let host = self.host(compute).with_timeout(PROMPT_ANSWER);
         self.nodes.unless_down(compute.host, host.admit_clients(compute.id)).await
-    }
-
-    /// Has the writer of `timeline` save the commits that returned without waiting for that. It
-    /// succeeds without them if that compute is over, or its host is silent.
-    pub async fn save_commits(&self, timeline: TimelineId) -> Result<()> {
-        let Some(writer) = self.writer(timeline).await? else { return Ok(()) };
-        let host = self.host(&writer);
-        // A flush may be slow on a host that is well, so silence is judged by another call.
-        let until_silent = async {
-            let host = self.host(&writer).with_timeout(SILENT_AFTER);
-            loop {
-                tokio::time::sleep(SILENCE_CHECK_INTERVAL).await;
-                if host.inspect(writer.id).await.is_err() {
-                    return;
-                }
-            }
-        };
-        let saved = tokio::select! {
-            saved = self.nodes.unless_down(writer.host, host.save_commits(writer.id)) => saved,
-            () = until_silent => Ok(()),
-        };
-        saved.or_else(|error| if error.kind() == ErrorKind::Busy { Err(error) } else { Ok(()) })
     }
 
     /// Tells a compute's host whether its branch is protected.
@@ -131,7 +107,8 @@ impl Computes {
             Err(error) if !kill && self.nodes.is_reached_by_another_controller(compute.host) => {
                 Err(error)
             }
-            _ => self.record_gone(compute).await.map(|()| None),
+            Err(_) => self.record_lost(compute).await.map(|()| None),
+            Ok(()) => self.record_gone(compute).await.map(|()| None),
         }
     }
 
@@ -249,6 +226,20 @@ impl Computes {
     /// Ends the lease. A compute that still runs is told to stop by the answer to its next report.
     pub async fn record_gone(&self, compute: &Compute) -> Result<()> {
         self.rows.transact(|transaction| async move { remove(&transaction, compute).await }).await
+    }
+
+    /// Like [`Self::record_gone`], without its host's word that it has ended.
+    pub async fn record_lost(&self, compute: &Compute) -> Result<()> {
+        let record = self.rows.transact(|transaction| async move {
+            if compute.pin.is_none()
+                && let Some(timeline) = transaction.get(&Timeline::at(compute.timeline)).await?
+                && !timeline.has_lost_a_writer
+            {
+                transaction.put(&Timeline { has_lost_a_writer: true, ..timeline });
+            }
+            remove(&transaction, compute).await
+        });
+        record.await
     }
 
     /// Compares a host's account of its computes with the catalog's, and advises on each that runs.

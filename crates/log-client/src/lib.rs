@@ -5,6 +5,7 @@
 pub mod archive;
 mod census;
 mod dates;
+mod head;
 mod log;
 mod reader;
 mod runs;
@@ -15,7 +16,8 @@ use std::time::Duration;
 
 pub use census::Census;
 pub use dates::{Dates, Witnesses};
-pub use log::{Acceptors, Head, Log};
+pub use head::Head;
+pub use log::{Acceptors, Log};
 pub use reader::Reader;
 pub use runs::RunPrefix;
 use tokio::time::Instant;

@@ -15,7 +15,7 @@ use silt_base::{
 use silt_consensus::quorum::{self, Statuses};
 use silt_consensus::{
     Action, Backpressure, Candidacy, Claim, Client, Goal, OperationOutcome, Outcome,
-    QuorumOperation, Reply, Request, TermLsn, TimelineState,
+    QuorumOperation, Reply, Request, TimelineState,
 };
 use silt_objects::Objects;
 use silt_wire::Dialer;
@@ -23,7 +23,7 @@ use silt_wire::protocol::log::{self as protocol, Envelope};
 use silt_wire::transport::lanes::Lanes;
 use tokio::sync::mpsc;
 
-use crate::{PATIENCE, Reader, Writer, WriterOptions, instant, now};
+use crate::{Head, PATIENCE, Reader, Writer, WriterOptions, instant, now};
 
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a silent acceptor is awaited when nothing depends on its answer.
@@ -53,23 +53,6 @@ impl Acceptors {
             lanes: None,
             emptiness_check: None,
         }
-    }
-}
-
-/// Where a log ends for now.
-#[derive(Clone, Debug)]
-pub struct Head {
-    /// With the term that wrote up to there.
-    pub saved: TermLsn,
-    /// Its writer may have let a later commit return, without waiting for it to be saved.
-    pub lacks_asynchronous_commits: bool,
-    /// That of a sole writer, which may still be answering.
-    pub claim: Option<Arc<Claim>>,
-}
-
-impl From<Lsn> for Head {
-    fn from(end: Lsn) -> Self {
-        Self { saved: end.into(), lacks_asynchronous_commits: false, claim: None }
     }
 }
 
@@ -137,11 +120,6 @@ impl Log {
         Ok(self.achieve(Goal::Head).await?.position)
     }
 
-    /// Like [`Self::head`], with what else the acceptors have said.
-    pub async fn head_in_detail(&self) -> Result<Head> {
-        self.end_after(Goal::Head).await
-    }
-
     /// Like [`Self::head`], but fails as `Superseded` if the log was sealed before the call.
     pub async fn head_unless_sealed(&self) -> Result<Lsn> {
         let Some(membership) = self.membership() else { return self.empty_end(Goal::Head).await };
@@ -159,7 +137,9 @@ impl Log {
     /// Removes the claim of the term `released`, whose holder has ended without doing so.
     pub async fn clear_claim(&self, released: Term) -> Result<()> {
         let Some(membership) = self.membership() else { return Ok(()) };
-        self.run(Goal::Lead, Candidacy { released, claimant: None }, membership).await.map(drop)
+        self.run(Goal::Lead, Candidacy { released, ..Candidacy::default() }, membership)
+            .await
+            .map(drop)
     }
 
     /// The claim that a quorum shows, or else those members that answer.
@@ -365,7 +345,7 @@ impl Log {
     }
 
     /// The end of a log that has no membership.
-    async fn empty_end(&self, goal: Goal) -> Result<Lsn> {
+    pub(crate) async fn empty_end(&self, goal: Goal) -> Result<Lsn> {
         if let Some(check) = &self.emptiness_check {
             check(goal).await?;
         }
@@ -379,18 +359,6 @@ impl Log {
                 Ok(OperationOutcome { position: self.empty_end(goal).await?, is_unanimous: true })
             }
         }
-    }
-
-    async fn end_after(&self, goal: Goal) -> Result<Head> {
-        let Some(membership) = self.membership() else {
-            return self.empty_end(goal).await.map(Head::from);
-        };
-        let (OperationOutcome { position, .. }, operation) =
-            self.run(goal, Candidacy::default(), membership).await?;
-        let with_author = Some(operation.term_lsn()).filter(|it| it.position == position);
-        let lacks_asynchronous_commits = operation.lacks_asynchronous_commits();
-        let (saved, claim) = (with_author.unwrap_or(position.into()), operation.claim().cloned());
-        Ok(Head { saved, lacks_asynchronous_commits, claim })
     }
 
     pub(crate) async fn run(

@@ -113,11 +113,14 @@ impl Draft {
         let told = request.asynchronous_commit;
         let mut step = self.acceptor.handle(request, context);
         if let Some(reply) = &mut step.reply {
-            if step.heard_writer {
+            // A candidate may give up, and leave the writer before it to go on.
+            if step.heard_writer && reply.status.follows(reply.status.promised) {
                 let told = (reply.status.promised, told);
                 self.asynchronous_commit = self.asynchronous_commit.max(told);
             }
-            reply.status.asynchronous_commit = self.asynchronous_commit.1;
+            if reply.status.history.term() > Term(0) {
+                reply.status.asynchronous_commit = self.asynchronous_commit.1;
+            }
             self.timeline_recovery.qualify(&mut reply.status, context.me, &self.acceptor, &asked);
         }
         step

@@ -38,9 +38,9 @@ pub struct Resident {
 impl Resident {
     fn new(timeline: Timeline, now: Instant) -> Box<Self> {
         let changes = watch::Sender::new(());
-        // The last process may have been told of any. The writer's next request replaces this.
-        let is_blank = timeline.acceptor.committed().end == Lsn::ZERO;
-        let asynchronous_commit = (Term(0), if is_blank { Lsn::ZERO } else { Lsn::MAX });
+        // The last process, or a former member, may have been told of any. The writer's next request
+        // replaces this.
+        let asynchronous_commit = (Term(0), Lsn::MAX);
         Box::new(Self {
             timeline,
             heard_writer: None,

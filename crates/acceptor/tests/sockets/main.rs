@@ -1,6 +1,7 @@
 //! Real acceptors and real log clients over sockets, with no controller.
 
 mod access;
+mod asynchronous;
 mod client;
 mod dates;
 mod faults;

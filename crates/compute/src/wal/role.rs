@@ -42,7 +42,8 @@ impl Role {
         let log = Acceptors::new(dialer).log(spec.lineage.tenant, &spec.lineage.timeline);
         let log = log.with_lanes(lanes.clone());
         let claimant = spec.is_disposable.then_some(holder);
-        let candidacy = Candidacy { released: spec.released_claim, claimant };
+        let candidacy =
+            Candidacy { released: spec.released_claim, claimant, deposes_through: None };
         tokio::select! {
             biased;
             claimed = Self::elect(&log, candidacy, options.quorum_patience) => claimed,

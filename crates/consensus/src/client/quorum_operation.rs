@@ -14,7 +14,7 @@ use super::election::Election;
 use super::peers::{News, Peers};
 use super::repair::Repair;
 use super::{Client, Proposer};
-use crate::quorum::{self, ElectionResult, Saved};
+use crate::quorum::{self, ElectionResult, Saved, Statuses};
 use crate::{
     Action, Backpressure, Candidacy, Claim, Intent, Outcome, Reply, Request, TermLsn,
     TimelineState, WRITER_SILENCE,
@@ -154,11 +154,9 @@ impl QuorumOperation {
         histories.find(|it| it.term() >= term).map_or(position.into(), |it| it.term_lsn(position))
     }
 
-    /// Whether a writer that is still heard may have let a commit return that is not saved yet.
-    /// A sole writer tells of none, so it always may have.
-    pub fn lacks_asynchronous_commits(&self) -> bool {
-        let mut heard = self.peers.statuses().values().filter(|it| it.silence < WRITER_SILENCE);
-        heard.any(|it| it.asynchronous_commit > self.saved.position || self.claim().is_some())
+    /// The latest status of each member that has answered.
+    pub fn statuses(&self) -> &Statuses {
+        self.peers.statuses()
     }
 
     /// The furthest fate that any member has shown. A quorum has been heard once there is a head.
@@ -322,7 +320,10 @@ impl QuorumOperation {
 
     fn campaign(&mut self) {
         let intent = match self.goal {
-            Goal::Lead | Goal::Depose => Intent::Write,
+            Goal::Lead | Goal::Depose => self
+                .candidacy
+                .deposes_through
+                .map_or(Intent::Write, |after| Intent::Continue { after }),
             Goal::Seal => Intent::Seal,
             _ => Intent::Settle,
         };
@@ -363,6 +364,9 @@ impl QuorumOperation {
             }
             _ => {}
         }
+        if self.is_too_late() {
+            return Some(Err(Error::superseded("a later writer has been elected")));
+        }
         // This comes before any second campaign, so the claim's holder is not disturbed.
         if self.goal == Goal::Lead
             && self.peers.has_heard_quorum()
@@ -376,6 +380,16 @@ impl QuorumOperation {
             return Some(Ok(OperationOutcome { position, is_unanimous }));
         }
         (now >= self.deadline).then(|| Err(self.give_up()))
+    }
+
+    /// Whether too many follow a writer that this candidate must leave alone.
+    fn is_too_late(&self) -> bool {
+        let Some(term) = self.candidacy.deposes_through else { return false };
+        let (membership, statuses) = (self.peers.membership(), self.peers.statuses());
+        let may_vote = |it: &Member| statuses.get(it).is_some_and(|it| it.history.term() <= term);
+        self.won.is_none()
+            && self.peers.has_heard_quorum()
+            && !quorum::is_reached(membership, statuses, may_vote)
     }
 
     /// Members that are on their way out are often dead, so they are not waited for.

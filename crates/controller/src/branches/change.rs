@@ -107,6 +107,7 @@ impl Branches {
             }
             let (by, at) = (request.caller, Some(wanted.at));
             let (point, eras) = self.fork_point(&transaction, by, &branch, &timeline, at).await?;
+            Box::pin(self.history.save_asynchronous_commits(&timeline)).await?;
             let child = history::add_fork(&transaction, &point);
             eras.inherit(&transaction, &child);
             let now = Box::pin(self.history.clocks.now()).await?;
@@ -138,7 +139,7 @@ impl Branches {
     pub(super) async fn seal_and_move(&self, branch: &Branch, old: &Timeline) -> Result<()> {
         // The state that lives on should have its asynchronous commits too, but fencing comes first.
         if keeps_old_state(branch) {
-            Box::pin(self.computes.save_commits(old.id)).await.ok();
+            Box::pin(self.computes.try_to_save_commits(old.id)).await;
         }
         // A compute that cannot be stopped is fenced all the same, and is stopped on reclaiming.
         let end = self.computes.kill_while_sealing(old.id, self.seal(old)).await;

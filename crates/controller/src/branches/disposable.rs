@@ -50,7 +50,7 @@ impl Branches {
         {
             return Ok(Some(claim));
         }
-        self.computes.record_gone(compute).await.map(|()| None)
+        self.computes.record_lost(compute).await.map(|()| None)
     }
 
     /// Keeps a change from being recorded that [`Self::end_sole_writer`] would hold up.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use silt_base::{Error, Member, Membership, Result};
+use silt_consensus::UnsavedCommits;
 use silt_consensus::old_catalog::is_recovered;
 use silt_consensus::reconfiguration::{HandOver, Step, next_step};
 use silt_log_client::{Acceptors, Log, Witnesses};
@@ -280,10 +281,10 @@ impl Memberships {
             }
         };
         let hand_over = async {
-            // Only the old members may know of them, and a fork will soon ask the successors alone.
+            // The successors will not know of them, so a fork would have to wait for the host.
             // The move may be what the writer needs to save anything, so a failure does not stop it.
-            if log.hand_over().await?.lacks_asynchronous_commits {
-                Box::pin(self.computes.save_commits(timeline.id)).await.ok();
+            if log.hand_over().await?.unsaved == UnsavedCommits::Announced {
+                Box::pin(self.computes.try_to_save_commits(timeline.id)).await;
             }
             // The successors have only copies of the WAL so far, which tell nothing of its dates.
             let wal = log.start()..log.head().await?;

@@ -3,6 +3,7 @@
 mod ancestry;
 mod dates;
 mod gaps;
+mod head;
 mod legacy;
 mod lsns;
 mod pages;
@@ -101,18 +102,6 @@ impl History {
 
     pub fn log(&self, timeline: &Timeline) -> Log {
         self.search.log(timeline).with_patience(LOG_PATIENCE)
-    }
-
-    /// Includes every commit that has returned. Those under `synchronous_commit=off` are left out
-    /// only if their compute is over, or its host is silent.
-    pub async fn head(&self, timeline: &Timeline) -> Result<TermLsn> {
-        let log = self.log(timeline);
-        let head = log.head_in_detail().await?;
-        if !head.lacks_asynchronous_commits || planted::is_on("head-skips-asynchronous-commits") {
-            return Ok(head.saved);
-        }
-        Box::pin(self.computes.save_commits(timeline.id)).await?;
-        Ok(log.head_in_detail().await?.saved)
     }
 
     /// `answer` is the acceptors' word on where the log ends. If they gave none and an operator has

@@ -50,6 +50,10 @@ pub struct Timeline {
     pub sanitized_from: Option<Lsn>,
     /// Set with its first members, except by earlier releases.
     pub announcement: Option<Announcement>,
+    /// A writer's lease was once ended while its host was silent, so the catalog cannot tell that
+    /// none runs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_lost_a_writer: bool,
 }
 
 /// Whether object storage is known to have a timeline's first members, and an edition that covers it.
@@ -74,6 +78,7 @@ impl Timeline {
             created_at: Some(Timestamp::now()).filter(|_| !planted::is_on("rows-of-0.1")),
             unverified_generation: None,
             announcement: None,
+            has_lost_a_writer: false,
             sanitized_from: Some(Lsn::ZERO).filter(|_| !planted::is_on("rows-of-0.1")),
         }
     }

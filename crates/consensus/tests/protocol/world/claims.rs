@@ -20,7 +20,7 @@ impl World {
     /// What becomes of a wish for a new writer.
     pub(super) fn candidacy(&mut self) -> (Goal, Candidacy) {
         if let Claims::Released(released) = self.claims {
-            return (Goal::Lead, Candidacy { released, claimant: None });
+            return (Goal::Lead, Candidacy { released, ..Candidacy::default() });
         }
         // One server's word may be stale, or tell of a claim that no quorum has adopted.
         let seen = self.servers.choose(&mut self.dice).unwrap().live.state.claim().cloned();
@@ -36,7 +36,7 @@ impl World {
             lock: LockId::default(),
         });
         let goal = if self.dice.random_bool(0.15) { Goal::Depose } else { Goal::Lead };
-        (goal, Candidacy { released, claimant })
+        (goal, Candidacy { released, claimant, deposes_through: None })
     }
 
     /// Now and then, a live writer goes on as an ordinary one.

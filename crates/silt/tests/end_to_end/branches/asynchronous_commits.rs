@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use silt_testkit::{Builder, Cluster, Session, Signal, send_signal};
+use futures::future::try_join_all;
+use silt_api::CreateBranch;
+use silt_testkit::{Builder, Cluster, Session, Signal, send_signal, until};
 use tokio::time::{sleep, timeout};
 
 /// Its Postgres flushes such commits only every ten seconds, unless it is made to.
@@ -30,6 +32,28 @@ async fn seeds_in_a_new_fork(cluster: &Cluster, name: &str) -> i64 {
     seeds(cluster, name).await
 }
 
+async fn restart(cluster: &Cluster, nodes: &[&str]) {
+    for node in nodes {
+        cluster.kill_node(node).await;
+        cluster.start_node(node).await;
+    }
+}
+
+/// Runs `line`, and resumes the paused host once that has had time to give up on it.
+async fn run_as_the_host_returns(cluster: &Cluster, line: &str) {
+    let resume = async {
+        sleep(Duration::from_millis(1500)).await;
+        cluster.resume_node("compute-1");
+    };
+    tokio::join!(cluster.silt(line), resume);
+}
+
+/// Holds also if the pause has cost the parent its compute.
+async fn assert_fork_is_like_main(cluster: &Cluster) {
+    assert_eq!(seeds(cluster, "fork").await, seeds(cluster, "main").await);
+}
+
+const ACCEPTORS: [&str; 3] = ["acceptor-1", "acceptor-2", "acceptor-3"];
 const SEED: &str = "INSERT INTO seeds VALUES (1)";
 const OFF: &str = "SET synchronous_commit = off";
 
@@ -76,23 +100,72 @@ async fn the_lsn_a_reset_and_the_state_before_a_restore_have_them() {
 async fn acceptors_that_have_restarted_do_not_hide_them() {
     let (cluster, main) = shop().await;
     main.execute(&format!("{OFF}; {SEED}")).await;
-    for node in ["acceptor-1", "acceptor-2", "acceptor-3"] {
-        cluster.kill_node(node).await;
-        cluster.start_node(node).await;
-    }
+    restart(&cluster, &ACCEPTORS).await;
     assert_eq!(seeds_in_a_new_fork(&cluster, "fork").await, 1);
 }
 
 #[tokio::test]
-async fn a_parent_whose_host_is_silent_is_forked_at_what_was_saved() {
+async fn a_fork_waits_for_a_silent_host_that_may_have_one() {
     let (cluster, main) = shop().await;
     main.execute(SEED).await;
     main.execute(&format!("{OFF}; {SEED}")).await;
     cluster.pause_node("compute-1");
-    cluster.silt("branch create shop/fork --from main").await;
+    run_as_the_host_returns(&cluster, "branch create shop/fork").await;
+    assert_eq!(seeds(&cluster, "fork").await, 2);
+}
+
+#[tokio::test]
+async fn a_restore_waits_for_a_silent_host_that_may_have_one() {
+    let (cluster, main) = shop().await;
+    let restore = format!("branch restore shop/main --at {}", cluster.lsn("shop/main").await);
+    main.execute(&format!("{OFF}; {SEED}")).await;
+    cluster.pause_node("compute-1");
+    run_as_the_host_returns(&cluster, &format!("{restore} --keep-as before")).await;
+    assert_eq!(seeds(&cluster, "before").await, 1);
+}
+
+#[tokio::test]
+async fn a_silent_host_holds_up_no_fork_of_a_parent_that_has_none_or_sleeps() {
+    let (cluster, main) = shop().await;
+    main.execute(SEED).await;
+    assert_eq!(seeds_in_a_new_fork(&cluster, "asleep").await, 1);
+    cluster.silt("compute stop shop/asleep").await;
+    cluster.pause_node("compute-1");
+    let once = cluster.api().await.retrying_for(Duration::ZERO);
+    once.create_branch("shop", &CreateBranch::fork("first", "main")).await.unwrap();
+    restart(&cluster, &ACCEPTORS).await;
+    cluster.lsn("shop/asleep").await;
+    once.create_branch("shop", &CreateBranch::fork("second", "asleep")).await.unwrap();
     cluster.resume_node("compute-1");
-    // Postgres's WAL writer may have woken for the second.
-    assert!((1..=2).contains(&seeds(&cluster, "fork").await));
+}
+
+#[tokio::test]
+async fn a_silent_host_that_never_returns_is_fenced_for_a_fork() {
+    let (cluster, main) = shop().await;
+    main.execute(&format!("{OFF}; {SEED}")).await;
+    cluster.kill_node("compute-1").await;
+    cluster.silt("branch create shop/fork").await;
+    cluster.start_node("compute-1").await;
+    assert_fork_is_like_main(&cluster).await;
+}
+
+#[tokio::test]
+async fn new_acceptors_that_never_heard_a_silent_host_do_not_hide_them() {
+    let cluster = slow_to_flush().arguments("--acceptors 6").start().await;
+    let (api, others) = (cluster.api().await, ["acceptor-4", "acceptor-5", "acceptor-6"]);
+    try_join_all(others.map(|node| api.drain_node(node))).await.unwrap();
+    let (cluster, main) = shop_in(cluster).await;
+    try_join_all(others.map(|node| api.resume_node(node))).await.unwrap();
+    main.execute(&format!("{OFF}; {SEED}")).await;
+    cluster.pause_node("compute-1");
+    try_join_all(ACCEPTORS.map(|node| api.drain_node(node))).await.unwrap();
+    for node in ACCEPTORS {
+        cluster.silt(&format!("node drain {node}")).await;
+    }
+    run_as_the_host_returns(&cluster, "branch create shop/fork").await;
+    let starts = async || cluster.try_silt("compute start shop/fork").await.code == Some(0);
+    until("the host is heard again", starts).await;
+    assert_fork_is_like_main(&cluster).await;
 }
 
 /// All else rests on this, even if other replies come to need no quorum.

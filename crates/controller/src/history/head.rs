@@ -1,0 +1,88 @@
+//! A head that has every commit which has returned, under `synchronous_commit=off` too.
+//!
+//! Silence proves nothing. Either a quorum rules out a later commit, or the writer's host saves what
+//! it has, or the writer is fenced, so that its own branch lacks those commits too, as after a crash.
+
+use std::time::Duration;
+
+use silt_base::{Error, ErrorKind, Result, planted};
+use silt_consensus::{TermLsn, UnsavedCommits};
+use silt_log_client::{Head, Log};
+
+use super::History;
+use crate::rows::{Slot, Timeline};
+
+/// A writer is about to give up by itself by then, and a client has not stopped repeating its fork.
+const WRITER_GONE_AFTER: Duration = Duration::from_secs(8);
+/// How long acceptors are awaited by a caller that can do without them.
+const SHORT_PATIENCE: Duration = Duration::from_secs(1);
+
+impl History {
+    /// Includes every commit that has returned, and that the timeline itself will ever have.
+    pub async fn head(&self, timeline: &Timeline) -> Result<TermLsn> {
+        let log = self.log(timeline);
+        let head = log.head_in_detail().await?;
+        if head.unsaved == UnsavedCommits::None || planted::is_on("head-skips-asynchronous-commits")
+        {
+            return Ok(head.saved);
+        }
+        Ok(Box::pin(self.complete(timeline, &log, head)).await?.saved)
+    }
+
+    /// For a change that keeps the timeline's last state. It fails where [`Self::head`] would, except
+    /// for want of a majority, which such a change waits for by itself.
+    pub async fn save_asynchronous_commits(&self, timeline: &Timeline) -> Result<()> {
+        let log = self.log(timeline);
+        match log.clone().with_patience(SHORT_PATIENCE).head_in_detail().await {
+            Ok(head) if head.unsaved != UnsavedCommits::None => {
+                self.complete(timeline, &log, head).await.map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A writer is recorded before it is elected. So if no host runs one that the catalog shows now,
+    /// the one that `head` has seen is over, or is meant to be.
+    async fn complete(&self, timeline: &Timeline, log: &Log, head: Head) -> Result<Head> {
+        let slot = self.rows.get(&Slot::at(timeline.id, None)).await?;
+        let writers =
+            slot.map_or(Vec::new(), |it| [it.deposed, Vec::from_iter(it.current)].concat());
+        for writer in writers.iter().rev() {
+            match self.computes.save_commits_of(writer).await {
+                Ok(()) => return log.head_in_detail().await,
+                Err(over) if over.kind() == ErrorKind::NotFound => {}
+                Err(slow) if slow.kind() == ErrorKind::Busy => return Err(slow),
+                Err(silence) => return head_without_host(log, silence.context(writer.host)).await,
+            }
+        }
+        // Acceptors forget a branch that sleeps, so their not knowing is no reason by itself.
+        match head.unsaved == UnsavedCommits::Announced || timeline.has_lost_a_writer {
+            true => fence(log, &head).await,
+            false => Ok(head),
+        }
+    }
+}
+
+async fn head_without_host(log: &Log, silence: Error) -> Result<Head> {
+    let head = log.head_in_detail().await?;
+    if log.rules_out_unsaved_commits(&head).await {
+        Ok(head)
+    } else if head.silence >= WRITER_GONE_AFTER {
+        fence(log, &head).await
+    } else {
+        Err(may_be_unsaved(&silence))
+    }
+}
+
+async fn fence(log: &Log, head: &Head) -> Result<Head> {
+    log.depose_writer_of(head).await.map_err(|error| match error.kind() {
+        ErrorKind::Superseded => may_be_unsaved(&error),
+        _ => error,
+    })
+}
+
+fn may_be_unsaved(cause: &Error) -> Error {
+    Error::unavailable(format_args!(
+        "the branch may have asynchronous commits that are not saved yet ({cause}); try again"
+    ))
+}

@@ -1,0 +1,85 @@
+//! Where a log ends, and what its writer may have acknowledged beyond that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use silt_base::{Lsn, Result, Term};
+use silt_consensus::quorum::Statuses;
+use silt_consensus::{Candidacy, Claim, Goal, TermLsn, UnsavedCommits};
+
+use crate::Log;
+
+/// Where a log ends for now.
+#[derive(Clone, Debug)]
+pub struct Head {
+    /// With the term that wrote up to there.
+    pub saved: TermLsn,
+    pub unsaved: UnsavedCommits,
+    /// No writer had been elected in a later term.
+    pub term: Term,
+    /// How long ago any acceptor that answered has last heard a writer.
+    pub silence: Duration,
+    /// That of a sole writer, which may still be answering.
+    pub claim: Option<Arc<Claim>>,
+}
+
+impl From<Lsn> for Head {
+    fn from(end: Lsn) -> Self {
+        let (unsaved, silence) = (UnsavedCommits::None, Duration::MAX);
+        Self { saved: end.into(), unsaved, term: Term(0), silence, claim: None }
+    }
+}
+
+impl Log {
+    /// Like [`Self::head`], with what else the acceptors have said.
+    pub async fn head_in_detail(&self) -> Result<Head> {
+        self.end_after(Goal::Head).await
+    }
+
+    /// Whether any quorum rules out a commit beyond `head`, which has heard only the quickest.
+    pub async fn rules_out_unsaved_commits(&self, head: &Head) -> bool {
+        let is_open = head.unsaved == UnsavedCommits::Unknown;
+        let Some(membership) = self.membership().filter(|_| is_open) else {
+            return head.unsaved == UnsavedCommits::None;
+        };
+        let (mut replies, mut heard) = (self.poll_everyone(&membership), Statuses::new());
+        while let Some(reply) = replies.next().await {
+            let reply = reply.filter(|it| it.status.membership.generation <= membership.generation);
+            heard.extend(reply.map(|it| (it.from, it.status)));
+            if UnsavedCommits::beyond(head.saved.position, &membership, &heard)
+                == UnsavedCommits::None
+            {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Fences the writer that `head` has seen, and settles where its WAL ends. It fails as
+    /// `Superseded` if another has been elected since, and leaves that one alone.
+    pub async fn depose_writer_of(&self, head: &Head) -> Result<Head> {
+        let candidacy = Candidacy { deposes_through: Some(head.term), ..Candidacy::default() };
+        self.end_as(Goal::Depose, candidacy).await
+    }
+
+    pub(crate) async fn end_after(&self, goal: Goal) -> Result<Head> {
+        self.end_as(goal, Candidacy::default()).await
+    }
+
+    pub(crate) async fn end_as(&self, goal: Goal, candidacy: Candidacy) -> Result<Head> {
+        let Some(membership) = self.membership() else {
+            return self.empty_end(goal).await.map(Head::from);
+        };
+        let (outcome, operation) = self.run(goal, candidacy, membership).await?;
+        let (position, statuses) = (outcome.position, operation.statuses());
+        let with_author = Some(operation.term_lsn()).filter(|it| it.position == position);
+        Ok(Head {
+            saved: with_author.unwrap_or(position.into()),
+            unsaved: UnsavedCommits::beyond(position, operation.membership(), statuses),
+            term: statuses.values().map(|it| it.history.term()).max().unwrap_or_default(),
+            silence: statuses.values().map(|it| it.silence).min().unwrap_or_default(),
+            claim: operation.claim().cloned(),
+        })
+    }
+}
