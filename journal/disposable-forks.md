@@ -1,5 +1,7 @@
 # Disposable forks ask no quorum
 
+This design [was removed after 0.2](every-fork-asks-its-quorum.md).
+
 ## The problem
 
 With [one round for each request](one-round-for-each-request.md), every read still waits for a majority of acceptors. A test suite

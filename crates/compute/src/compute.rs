@@ -24,8 +24,7 @@ use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::identity::HostIdentity;
-use crate::legacy::{Repair, STOPS_OF_0_2};
+use crate::legacy::{HostIdentity, Repair, STOPS_OF_0_2};
 use crate::metrics::METRICS;
 use crate::options::Options;
 use crate::postmaster::{Endpoints, LogTail, Postmaster, Roles, Spares, Statistics};
@@ -236,7 +235,6 @@ impl Compute {
         let (storage, wal, termination) = (&self.storage, &self.wal, self.termination());
         termination.spawn(self.requests.clone().open_channels(channels));
         termination.spawn(wal.clone().confirm_for_sessions());
-        termination.spawn(wal.clone().keep_lease());
         let scratch = self.postmaster.scratch.clone();
         termination.spawn(storage::judge_evictions(
             storage.clone(),
@@ -411,7 +409,6 @@ impl Compute {
     pub async fn end(&self, reason: Error, killed: &CancellationToken) {
         self.termination().end(reason.clone());
         self.sessions.closing.end(reason);
-        self.wal.end_lease();
         if let Some(writer) = self.wal.writer() {
             let is_cut_off = writer.check().is_err_and(|it| it.kind() == ErrorKind::Unavailable);
             METRICS.quorum_losses.inc_by(is_cut_off.into());

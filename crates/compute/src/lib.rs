@@ -28,7 +28,6 @@
 
 mod compute;
 mod host;
-mod identity;
 mod legacy;
 mod limits;
 mod mailboxes;

@@ -6,11 +6,12 @@
 
 mod acceptor;
 mod asynchronous;
-mod claim;
+mod candidacy;
 mod client;
 pub mod dates;
 pub mod enrolment;
 mod history;
+mod legacy;
 mod message;
 pub mod old_catalog;
 pub mod quorum;
@@ -22,9 +23,10 @@ pub mod witness;
 
 pub use acceptor::{Acceptor, Head, Record, RequestContext, Step};
 pub use asynchronous::UnsavedCommits;
-pub use claim::{Candidacy, Claim, ClaimHolder, LockId};
+pub use candidacy::Candidacy;
 pub use client::{Client, Goal, OperationOutcome, Proposer, QuorumOperation};
 pub use history::{LastLogPosition, TermHistory, TermLsn};
+pub use legacy::{Claim, ClaimHolder, LockId, SOLE_WRITER_LEASE};
 pub use message::{
     Action, Backpressure, Intent, Outcome, Reply, Request, RequestId, Status, TimelineState,
 };
@@ -42,7 +44,3 @@ pub const BATCH_BYTES: usize = 4 << 20;
 
 /// A writer that no acceptor has heard for this long counts as gone, and its log may be settled.
 pub const WRITER_SILENCE: std::time::Duration = std::time::Duration::from_secs(3);
-
-/// A sole writer asks nobody for this long after a quorum has confirmed its term. No right answer
-/// depends on that. It bounds how long the sessions of one that is fenced, and cut off, go on.
-pub const SOLE_WRITER_LEASE: std::time::Duration = std::time::Duration::from_secs(2);

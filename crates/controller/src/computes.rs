@@ -4,7 +4,7 @@
 //! reaches that host. Ending it kills the compute.
 
 mod asynchronous;
-mod claims;
+mod legacy;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;

@@ -6,6 +6,7 @@ pub mod archive;
 mod census;
 mod dates;
 mod head;
+mod legacy;
 mod log;
 mod reader;
 mod runs;

@@ -9,8 +9,8 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use silt_base::waits::{self, On, Wait, Waits};
 use silt_base::{
-    Context, Error, ErrorKind, Lsn, Member, Membership, NodeName, Result, TenantId, Term,
-    TimelineId, TimelineSpec,
+    Context, Error, ErrorKind, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId,
+    TimelineSpec,
 };
 use silt_consensus::quorum::{self, Statuses};
 use silt_consensus::{
@@ -132,30 +132,6 @@ impl Log {
     /// A claim stays, and is returned.
     pub async fn depose(&self) -> Result<Option<Arc<Claim>>> {
         Ok(self.end_after(Goal::Depose).await?.claim)
-    }
-
-    /// Removes the claim of the term `released`, whose holder has ended without doing so.
-    pub async fn clear_claim(&self, released: Term) -> Result<()> {
-        let Some(membership) = self.membership() else { return Ok(()) };
-        self.run(Goal::Lead, Candidacy { released, ..Candidacy::default() }, membership)
-            .await
-            .map(drop)
-    }
-
-    /// The claim that a quorum shows, or else those members that answer.
-    pub async fn known_claim(&self) -> Option<Arc<Claim>> {
-        loop {
-            let membership = self.membership()?;
-            let (mut replies, mut heard) = (self.poll_everyone(&membership), Statuses::new());
-            while !quorum::is_reached(&membership, &heard, |_| true)
-                && let Some(reply) = replies.next().await
-            {
-                heard.extend(reply.map(|it| (it.from, it.status)));
-            }
-            if !heard.values().any(|status| self.learn(&status.membership)) {
-                return quorum::claim(&heard).cloned();
-            }
-        }
     }
 
     /// Fences every writer for good and returns the final end. The log stays readable.
@@ -326,7 +302,7 @@ impl Log {
     }
 
     /// Asks once. A member that is silent, or has another disk by now, gives `None`.
-    fn ask_each(
+    pub(crate) fn ask_each(
         &self,
         members: Vec<Member>,
         membership: &Arc<Membership>,

@@ -27,9 +27,9 @@ pub struct ControlBlock(NonNull<Fields>);
 pub struct Fields {
     /// It must come first: see its layout.
     pub mailboxes: Mailboxes,
-    /// From the host: a time by [`monotonic_nanos`], which is zero if the compute can have a successor.
-    /// From then on, no data leaves for a client until a quorum has confirmed the term.
-    pub answers_freely_until: AtomicU64,
+    /// From the host: nonzero if the compute can have no successor. Otherwise no data leaves for a
+    /// client until a quorum has confirmed the term.
+    pub answers_freely: AtomicU64,
     /// From the host: the 18 of Postgres 18.6.
     pub postgres_major: AtomicU32,
     /// From the host: nonzero once Postgres accepts connections.

@@ -31,7 +31,7 @@ use self::admission::Admission;
 use self::roster::{Entry, Roster};
 use self::server_logs::ServerLogs;
 use crate::compute::{Compute, HostServices};
-use crate::identity::HostIdentity;
+use crate::legacy::HostIdentity;
 use crate::metrics::METRICS;
 use crate::options::Options;
 use crate::postmaster::{Launcher, Spares, Statistics};
@@ -304,10 +304,8 @@ impl compute::Service for Calls {
     }
 
     async fn release_claim(&self, caller: &Principal, id: ComputeId) -> Result<()> {
-        caller.require(&[Role::Controller])?;
-        let entry = self.0.roster.lock().find(id)?;
-        let compute = entry.started().await.map_err(session::over)?;
-        compute.wal.release_claim().await.map_err(session::over)
+        self.inspect(caller, id).await?;
+        Err(Error::conflict("only a host of Silt 0.2 releases a claim"))
     }
 
     async fn save_commits(&self, caller: &Principal, id: ComputeId) -> Result<()> {

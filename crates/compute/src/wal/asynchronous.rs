@@ -2,7 +2,6 @@
 //!
 //! Such a commit's reply waits for a quorum that is asked after it. That round tells the acceptors
 //! where the last such commit ends, so whoever asks them for the head learns whether it lacks one.
-//! A [sole writer](super::sole_writer) has no such round, so a head with a claim may always lack one.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;

@@ -5,7 +5,6 @@ mod large_records;
 mod read_index;
 mod receiver;
 mod role;
-mod sole_writer;
 mod throttle;
 mod unsaved;
 
@@ -41,8 +40,6 @@ pub struct Wal {
     appended: AtomicU64,
     /// The made-up WAL that Postgres starts from, by LSN.
     first_pieces: Vec<(u64, Bytes)>,
-    /// See [`sole_writer`]. Once false, it stays so.
-    holds_lease: Mutex<bool>,
     control: Arc<ControlBlock>,
     termination: Termination,
 }
@@ -64,9 +61,8 @@ impl Wal {
         let is_exempt = matches!(role, Role::Reader)
             || planted::is_on("answers-go-unconfirmed")
             || would_hide_a_planted_bug();
-        control.answers_freely_until.store(if is_exempt { u64::MAX } else { 0 }, Release);
+        control.answers_freely.store(is_exempt.into(), Release);
         Self {
-            holds_lease: Mutex::new(!is_exempt && !role.can_have_successor()),
             role,
             throttle: Throttle::default(),
             commits: WaitCounter::default(),

@@ -20,7 +20,7 @@ const ROUNDS_MAX: usize = 2;
 const ROUND_NANOS_MAX: u64 = 100_000_000;
 
 /// To a backend this is the same as a clock that stands still.
-pub fn rounds_never_age() -> bool {
+fn rounds_never_age() -> bool {
     planted::is_on("rounds-never-age")
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use silt_base::{Error, ErrorKind, Lsn, Result};
+use silt_base::{Error, ErrorKind, Lsn, Result, planted};
 use silt_consensus::{Candidacy, ClaimHolder};
 use silt_log_client::{Acceptors, Log, Writer, WriterOptions};
 use silt_wire::protocol::compute::ComputeSpec;
@@ -41,7 +41,8 @@ impl Role {
         }
         let log = Acceptors::new(dialer).log(spec.lineage.tenant, &spec.lineage.timeline);
         let log = log.with_lanes(lanes.clone());
-        let claimant = spec.is_disposable.then_some(holder);
+        let claims = spec.is_disposable && planted::is_on("forks-are-disposable");
+        let claimant = claims.then_some(holder);
         let candidacy =
             Candidacy { released: spec.released_claim, claimant, deposes_through: None };
         tokio::select! {
@@ -71,15 +72,6 @@ impl Role {
         match self {
             Self::Writer(writer) => Some(writer),
             Self::Reader | Self::ReadOnlyFallback { .. } => None,
-        }
-    }
-
-    /// If not, its backends ask nobody before they answer.
-    pub fn can_have_successor(&self) -> bool {
-        match self {
-            Self::Writer(writer) => !writer.has_claim(),
-            Self::Reader => false,
-            Self::ReadOnlyFallback { .. } => true,
         }
     }
 

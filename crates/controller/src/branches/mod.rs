@@ -2,7 +2,7 @@
 
 mod change;
 mod delete;
-mod disposable;
+mod legacy;
 mod logins;
 mod past;
 mod protection;

@@ -45,7 +45,12 @@ impl Branches {
             }
             let origin = deleted.branch.origin_of(deleted.sealed);
             let continues = Some(Continuation { timeline: deleted.branch.timeline, origin });
-            let branch = Branch { name: target.name.into(), continues, ..deleted.branch };
+            let branch = Branch {
+                name: target.name.into(),
+                continues,
+                disposability: deleted.branch.disposability.given_up(),
+                ..deleted.branch
+            };
             put_branch(&transaction, &branch);
             transaction.put(&Receipt::new(request));
             let detail = format_args!("{} was deleted at {}", path.name, deleted.deleted_at);

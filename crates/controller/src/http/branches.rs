@@ -90,8 +90,13 @@ async fn update_branch(
 ) -> Reply<Branch> {
     let request = on.call.request.with_body(&wanted);
     match wanted.disposable {
-        Some(true) => return Err(Error::invalid("only a new fork can be made disposable").into()),
-        Some(false) => drop(controller.branches.make_ordinary(on.path(), request).await?),
+        Some(true) => return Err(Error::invalid("no fork can be made disposable").into()),
+        Some(false) => {
+            let branch = controller.branches.get(on.path()).await?;
+            request.caller.require_access(&branch)?;
+            let audit = on.path().audit(request, "branch.make-ordinary");
+            controller.branches.make_ordinary(&branch, Some(&audit)).await?;
+        }
         None => {}
     }
     let branch = match wanted.ttl_seconds.map(|ttl| ttl.map(Duration::from_secs)) {

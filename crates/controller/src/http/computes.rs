@@ -66,7 +66,7 @@ async fn stop_compute(
         }
         let branch = controller.branches.get(on.path()).await?;
         request.caller.require_access(&branch)?;
-        let loss = controller.branches.stop_computes(&branch, wanted.kill).await?;
+        let loss = controller.computes.stop_all(branch.timeline, wanted.kill).await?;
         let record = controller.rows.write(|transaction| {
             transaction.put(&Receipt::new(request));
             on.path().audit(request, "compute.stop").record(transaction);

@@ -1,5 +1,6 @@
-//! What only the data of releases without a cluster version needs.
+//! What only the data of earlier releases needs.
 
+pub mod disposable;
 pub mod restores;
 pub mod rows;
 pub mod wal;

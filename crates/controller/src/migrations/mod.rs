@@ -48,6 +48,11 @@ const IN_BACKGROUND: &[Step<Controller>] = &[
         version: ClusterVersion::TAGGED_ROWS,
         run: |controller| legacy::wal::upload_all(controller).boxed(),
     },
+    Step {
+        name: "disposable-forks",
+        version: ClusterVersion::SAFE_RESTORES,
+        run: |controller| legacy::disposable::retire_all(controller).boxed(),
+    },
 ];
 
 struct Step<With> {

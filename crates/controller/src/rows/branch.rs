@@ -64,7 +64,7 @@ pub struct Branch {
     pub rewinds: u32,
 }
 
-/// Whether a branch's writers claim its timeline. Only `Disposable` ever changes, and only to
+/// Whether writers of Silt 0.2 claim its timeline. Only `Disposable` ever changes, and only to
 /// `Former`, so no old copy of the catalog can hide a claim.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Disposability {
@@ -75,6 +75,10 @@ pub enum Disposability {
 }
 
 impl Disposability {
+    pub fn given_up(self) -> Self {
+        if self == Self::Disposable { Self::Former } else { self }
+    }
+
     pub fn may_have_claim(self) -> bool {
         self != Self::Never
     }

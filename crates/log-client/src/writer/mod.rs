@@ -23,8 +23,6 @@ use crate::{Log, PATIENCE, now};
 
 /// How long closing waits for acceptors to confirm that they know the saved position.
 const FAREWELL_TIMEOUT: Duration = Duration::from_millis(250);
-/// A claim that stays ties its timeline to this host, so releasing it is worth a longer wait.
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
 pub struct WriterOptions {
@@ -144,32 +142,12 @@ impl Writer {
         {
             let mut state = self.shared().state.lock();
             let State { proposer, poll_links, awaiting_poll, .. } = &mut *state;
-            // A sole writer asks too seldom for more connections to pay.
-            let can_poll = !proposer.has_claim() && poll_links.connect(proposer.membership());
+            let can_poll = poll_links.connect(proposer.membership());
             let asked = if can_poll { proposer.poll() } else { proposer.probe() };
             awaiting_poll.push(asked, Box::new(|result| drop(done.send(result))));
             self.shared().carry_out(state);
         }
         waits::on(On::Quorum, outcome).await.map_err(Error::internal)?
-    }
-
-    pub fn has_claim(&self) -> bool {
-        self.shared().state.lock().proposer.has_claim()
-    }
-
-    /// Goes on as an ordinary writer, and returns once a quorum knows that.
-    pub async fn release_claim(&self) -> Result<()> {
-        self.shared().state.lock().proposer.release_claim(now());
-        while self.has_claim() {
-            self.confirm().await.and(self.check())?;
-        }
-        self.confirm().await.map(drop)
-    }
-
-    /// How long ago the last heartbeats left that a quorum has confirmed.
-    pub fn unconfirmed_for(&self) -> Duration {
-        let lease_from = self.shared().state.lock().proposer.lease_from();
-        now().saturating_sub(lease_from)
     }
 
     /// See [`silt_consensus::Proposer::note_asynchronous_commit`].
@@ -213,12 +191,9 @@ impl Writer {
         self.check().err().unwrap_or_else(|| Error::internal("the writer stopped without a cause"))
     }
 
-    /// Tells the acceptors the saved position, releases any claim, and stops.
+    /// Tells the acceptors the saved position, and stops.
     pub async fn close(&self) {
-        match self.has_claim() {
-            true => drop(tokio::time::timeout(RELEASE_TIMEOUT, self.release_claim()).await),
-            false => drop(tokio::time::timeout(FAREWELL_TIMEOUT, self.confirm()).await),
-        }
+        tokio::time::timeout(FAREWELL_TIMEOUT, self.confirm()).await.ok();
         self.stop();
     }
 

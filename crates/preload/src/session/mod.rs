@@ -306,9 +306,9 @@ impl Sessions {
         Ok(())
     }
 
-    /// The answer can change at any time, so a guard that misses a step keeps no proof.
+    /// A guard that misses a step keeps no proof.
     fn must_confirm(&self, guard: &mut TermGuard) -> bool {
-        let is_free = self.control.answers_freely_until.load(SeqCst) > monotonic_nanos();
+        let is_free = self.control.answers_freely.load(SeqCst) != 0;
         if is_free {
             guard.reset();
         }

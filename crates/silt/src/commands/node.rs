@@ -36,7 +36,7 @@ pub enum Command {
     /// acceptors of a branch. Vouch for it only if its disk was not restored from a snapshot or a
     /// backup. If it was, commits are lost and pages may be wrong: stop it and use `silt rescue`
     Vouch { name: NodeName },
-    /// Say that a compute host's machine is off, so that its disposable forks can go on elsewhere
+    /// Say that a compute host's machine is off, to free the disposable forks that 0.2 ran there
     ///
     /// If it is only frozen, their sessions can get stale answers just after it thaws
     DeclareOff {

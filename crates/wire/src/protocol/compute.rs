@@ -31,7 +31,7 @@ pub struct ComputeSpec {
     pub is_fork: bool,
     /// A protected fork gives way after the others.
     pub is_protected: bool,
-    /// Its writer claims the timeline, and then asks no quorum before it answers.
+    /// Only Silt 0.2 sets or heeds this, and its hosts require the field.
     pub is_disposable: bool,
     /// `app` is to be a superuser, and the branch's ordinary password opens other superusers too.
     pub has_superuser: bool,
@@ -130,7 +130,7 @@ crate::service! {
     /// `kill`, the holder's compute can no longer answer a client by then.
     fn answer_for(holder: ClaimHolder, kill: bool) -> ();
 
-    /// Has a sole writer go on as an ordinary one. Fails with `NotFound` if it is not running.
+    /// Has a sole writer of 0.2 go on as an ordinary one. Fails with `NotFound` unless it runs.
     fn release_claim(id: ComputeId) -> ();
 
     /// The logs of the timeline's writers that run here, or have ended and are still being saved.

@@ -64,7 +64,6 @@ pub struct Proposer {
     progress_at: Duration,
     campaign_at: Option<Duration>,
     election: Option<Election>,
-    is_releasing_claim: bool,
     failure: Option<Error>,
 }
 
@@ -94,7 +93,6 @@ impl Proposer {
             progress_at: now,
             campaign_at: None,
             election: None,
-            is_releasing_claim: false,
             failure: None,
         };
         proposer.open_streams();
@@ -168,15 +166,6 @@ impl Proposer {
 
     pub fn has_claim(&self) -> bool {
         self.source.history.claim().is_some()
-    }
-
-    /// Goes on as an ordinary writer, in a term whose history has no claim. A quorum knows that once
-    /// a probe is confirmed that left after [`Self::has_claim`] turned false.
-    pub fn release_claim(&mut self, now: Duration) {
-        if self.has_claim() && !std::mem::replace(&mut self.is_releasing_claim, true) {
-            self.campaign_at = Some(now);
-            self.tick(now);
-        }
     }
 
     /// Asks every acceptor now. The answers are in once [`Self::confirmed`] reaches the result.
@@ -325,9 +314,7 @@ impl Proposer {
         if election.count(&self.peers, reply).is_some() {
             // Every voter's log is of our term or older, so ours is the most advanced.
             let (end, saved) = (self.source.tail.end(), self.source.saved);
-            let history = self.source.history.continued(election.term(), end, saved);
-            self.source.history =
-                if self.is_releasing_claim { history.with_claim(None) } else { history };
+            self.source.history = self.source.history.continued(election.term(), end, saved);
             (self.election, self.campaign_at) = (None, None);
             self.open_streams();
         } else if election.is_lost(&self.peers) {

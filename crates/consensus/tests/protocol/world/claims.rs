@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use silt_base::{BootId, ComputeId, Term};
 use silt_consensus::{Candidacy, ClaimHolder, Goal, LockId};
 
-use super::{ClientId, World};
+use super::World;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Claims {
@@ -37,17 +37,6 @@ impl World {
         });
         let goal = if self.dice.random_bool(0.15) { Goal::Depose } else { Goal::Lead };
         (goal, Candidacy { released, claimant, deposes_through: None })
-    }
-
-    /// Now and then, a live writer goes on as an ordinary one.
-    pub(super) fn consider_release(&mut self, id: ClientId) {
-        if self.claims == Claims::AtRandom
-            && self.dice.random_bool(0.05)
-            && let Some(writer) = &mut self.actors[id].writer
-        {
-            self.oracle.let_go(id);
-            writer.proposer.release_claim(self.now);
-        }
     }
 
     /// Every host answers again. The caller ends the clients.

@@ -189,7 +189,6 @@ impl World {
     }
 
     pub fn append(&mut self, id: ClientId, run: Bytes) {
-        self.consider_release(id);
         if let Some(writer) = &mut self.actors[id].writer {
             writer.append(run, self.now);
             if self.has_polls {

@@ -1,12 +1,13 @@
-//! A disposable fork answers while its host is frozen, so nothing may take its place meanwhile.
+//! A disposable fork of Silt 0.2 answers while its host is frozen, so nothing may take its place
+//! meanwhile. `forks-are-disposable` has today's nodes make its claim, which they never release.
 
 use std::fs;
+use std::time::Duration;
 
 use silt_api::{CreateBranch, UpdateBranch};
 use silt_base::ErrorKind;
-use silt_testkit::{Cluster, Credentials, PATIENCE, Session, until};
+use silt_testkit::{Cluster, Credentials, Session, until};
 use silt_wire::protocol::compute;
-use tokio::time::timeout;
 
 use super::{Freeze, READ};
 use crate::log::rescue::lose_two_disks;
@@ -98,7 +99,7 @@ async fn a_fork_that_asks_to_be_disposable_fails_over_and_answers_nothing_stale(
 }
 
 #[tokio::test]
-async fn it_answers_on_a_frozen_host_and_gets_no_successor_until_that_is_back() {
+async fn it_gets_no_successor_until_its_frozen_host_is_back() {
     let (freeze, session) = Freeze::frozen_disposable().await;
     let Freeze { cluster, host } = &freeze;
     let refusal = Session::try_connect(&cluster.url("shop/run").await).await.err().unwrap();
@@ -113,7 +114,6 @@ async fn it_answers_on_a_frozen_host_and_gets_no_successor_until_that_is_back() 
     assert_eq!(kept.unwrap_err().kind(), ErrorKind::Conflict);
     assert!(api.branch("shop", "run").await.unwrap().disposable);
 
-    assert_eq!(timeout(PATIENCE, session.number(READ)).await, Ok(7));
     cluster.silt("branch create shop/child --from run").await;
     assert_eq!(freeze.read("shop/child").await, 7);
 
@@ -200,22 +200,18 @@ async fn a_restart_of_its_host_frees_it_and_a_replacement_of_the_same_name_does_
 }
 
 #[tokio::test]
-async fn once_asleep_it_wakes_without_its_last_host() {
-    let (freeze, _session) = Freeze::disposable("").await;
-    let (cluster, api) = (&freeze.cluster, freeze.cluster.api().await);
-    for stop in ["compute stop shop/run", "compute stop shop/run --kill"] {
-        let host = api.compute("shop", "run").await.unwrap().host;
-        cluster.silt(stop).await;
-        cluster.kill_node(host.as_str()).await;
-        assert_eq!(freeze.read("shop/run").await, 7);
-        cluster.start_node(host.as_str()).await;
-    }
+async fn a_holder_that_does_not_let_go_is_not_killed_for_that() {
+    let (Freeze { cluster, .. }, session) = Freeze::disposable("").await;
+    let api = cluster.api().await;
+    api.update_branch("shop", "run", &UpdateBranch::make_ordinary()).await.unwrap_err();
+    assert_eq!(session.number("update rows set n = n + 1 returning n").await, 8);
 }
 
 #[tokio::test]
-async fn once_ordinary_its_sessions_go_on_and_confirm_and_it_can_be_taken_over() {
-    let (freeze, session) = Freeze::disposable("rounds-never-age").await;
+async fn once_ordinary_it_wakes_without_the_host_that_left_a_claim() {
+    let (freeze, _session) = Freeze::disposable("").await;
     let (cluster, api) = (&freeze.cluster, freeze.cluster.api().await);
+    cluster.silt("compute stop shop/run --kill").await;
     let kept = api.update_branch("shop", "run", &UpdateBranch::make_ordinary()).await;
     assert!(!kept.unwrap().disposable);
     let back = UpdateBranch { disposable: Some(true), ..UpdateBranch::default() };
@@ -223,12 +219,8 @@ async fn once_ordinary_its_sessions_go_on_and_confirm_and_it_can_be_taken_over()
         api.update_branch("shop", "run", &back).await.unwrap_err().kind(),
         ErrorKind::Invalid
     );
-    session.execute("update rows set n = 8").await;
-
-    cluster.lose_touch_with_host(&freeze.host).await;
-    let successor = cluster.connect("shop/run").await;
-    assert_eq!(successor.number("update rows set n = n + 1 returning n").await, 9);
-    freeze.thaw(session.try_rows(READ)).await.unwrap_err();
+    cluster.kill_node(&freeze.host).await;
+    assert_eq!(freeze.read("shop/run").await, 7);
 }
 
 #[tokio::test]
@@ -237,16 +229,6 @@ async fn a_deletion_waits_out_the_lease_of_a_host_that_does_not_hear_of_it() {
     freeze.cluster.pause_node(&freeze.host);
     freeze.cluster.silt("branch delete shop/run").await;
     freeze.thaw(session.try_rows(READ)).await.unwrap_err();
-}
-
-#[tokio::test]
-async fn a_new_session_needs_a_quorum_although_an_open_one_does_not() {
-    let (Freeze { cluster, .. }, session) = Freeze::disposable("rounds-never-age").await;
-    let url = cluster.url("shop/run").await;
-    cluster.pause_node("acceptor-1");
-    cluster.pause_node("acceptor-2");
-    assert_eq!(session.number(READ).await, 7);
-    assert!(Session::try_connect(&url).await.is_err());
 }
 
 #[tokio::test]
@@ -286,31 +268,6 @@ async fn a_host_that_was_declared_off_and_came_back_keeps_its_later_claims() {
 }
 
 #[tokio::test]
-async fn one_that_is_made_ordinary_as_it_starts_is_tied_to_no_host() {
-    let (freeze, _session) = Freeze::disposable("").await;
-    let (cluster, api) = (&freeze.cluster, freeze.cluster.api().await);
-    let names = ["a", "b", "c", "d", "e", "f"];
-    for name in names {
-        let fork =
-            CreateBranch { start: true, disposable: true, ..CreateBranch::fork(name, "main") };
-        let ordinary = UpdateBranch::make_ordinary();
-        let keep = async { while api.update_branch("shop", name, &ordinary).await.is_err() {} };
-        let (made, kept) = tokio::join!(api.create_branch("shop", &fork), timeout(PATIENCE, keep));
-        assert!(made.is_ok() && kept.is_ok(), "{made:?}");
-        assert_eq!(freeze.read(&format!("shop/{name}")).await, 1);
-    }
-    for host in ["compute-1", "compute-2"] {
-        cluster.kill_node(host).await;
-        fs::rename(cluster.dir_of(host).join("host.lock"), cluster.dir_of(host).join("aside"))
-            .unwrap();
-        cluster.start_node(host).await;
-    }
-    for name in names {
-        assert_eq!(freeze.read(&format!("shop/{name}")).await, 1);
-    }
-}
-
-#[tokio::test]
 async fn a_rescue_waits_for_its_host_although_that_was_removed() {
     let (freeze, _session) = Freeze::frozen_disposable().await;
     let Freeze { cluster, host } = &freeze;
@@ -323,8 +280,11 @@ async fn a_rescue_waits_for_its_host_although_that_was_removed() {
 }
 
 #[tokio::test]
-async fn a_restore_that_waits_for_its_host_gives_way_to_a_deletion() {
+async fn a_restore_that_waits_for_its_host_says_so_and_gives_way_to_a_deletion() {
     let freeze = Freeze::frozen_in_a_restore().await;
+    let once = freeze.cluster.api().await.retrying_for(Duration::ZERO);
+    let refusal = once.branch("shop", "run").await.unwrap_err();
+    assert!(refusal.is_retryable() && refusal.to_string().contains("will finish"), "{refusal}");
     freeze.cluster.silt("branch delete shop/run").await;
     assert!(!freeze.cluster.silt("branch list shop").await.contains("run"));
     freeze.cluster.silt(&freeze.assert_tied("branch undelete shop/run").await).await;

@@ -1,4 +1,4 @@
-//! Learns whether the holder of a [`Claim`] has let go.
+//! Learns whether the holder of a [`Claim`], a host of Silt 0.2, has let go.
 //!
 //! Only its host's word counts, or an operator's. The catalog's own rows prove nothing: a lease ends
 //! unheard once its host is silent, and that node can then be removed, or its name given to another.
@@ -12,6 +12,7 @@ use silt_wire::protocol::compute;
 use super::{Computes, PROMPT_ANSWER};
 use crate::rows::{EndedBoot, Row};
 
+const RELEASE_PATIENCE: Duration = Duration::from_secs(10);
 const START_PATIENCE: Duration = Duration::from_secs(10);
 const START_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -37,7 +38,7 @@ impl Computes {
     /// Has the holder go on as an ordinary writer. Fails with `NotFound` if it is not running.
     pub async fn release_claim(&self, claim: &Claim) -> Result<()> {
         let ClaimHolder { host, compute, .. } = claim.holder;
-        let client = compute::Client::new(&self.dialer, host);
+        let client = compute::Client::new(&self.dialer, host).with_timeout(RELEASE_PATIENCE);
         self.nodes.unless_down(host, client.release_claim(compute)).await
     }
 

@@ -1,25 +1,27 @@
-//! Disposable forks, whose writers answer without asking a quorum.
+//! The disposable forks of Silt 0.2, whose writers answer without asking a quorum.
 //!
 //! So nothing may take the place of such a writer until it has let go of its claim. On its own
 //! timeline the election sees to that. A reset, a restore, a rescue and an undelete continue the
 //! branch on another timeline, and must check here.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use silt_base::{BootId, Error, NodeName, Result, Term};
+use silt_base::{BootId, Error, ErrorKind, NodeName, Result, Term};
 use silt_consensus::Claim;
-use silt_log_client::Head;
+use silt_log_client::{Head, Log};
 
+use super::Branches;
 use super::change::discard;
-use super::{BranchPath, Branches};
 use crate::history;
 use crate::rows::{
-    Branch, Change, Compute, DeletedBranch, Disposability, Key, RequestId, Timeline, TimelineRef,
-    Transaction,
+    AuditEntry, Branch, Change, Compute, DeletedBranch, Disposability, Key, Row, Timeline,
+    TimelineRef, Transaction,
 };
 
 const POLLS_AT_ONCE: usize = 32;
+const PROMPT_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Branches {
     /// Ends the sole writer before `successor`, if it has not let go, and returns its claim's term.
@@ -80,10 +82,13 @@ impl Branches {
             Ok(head) => head.claim.clone(),
             Err(_) => self.history.log(old).known_claim().await,
         };
-        match claim {
-            Some(claim) => self.computes.end_holder(&claim).await,
-            None => Ok(()),
-        }
+        let Some(claim) = claim else { return Ok(()) };
+        // A final refusal would say that nothing will happen.
+        self.computes.end_holder(&claim).await.map_err(|error| {
+            Error::unavailable(format_args!(
+                "the change will finish once its host has let go: {error}"
+            ))
+        })
     }
 
     /// Gives up a reset or a restore that waits for a sole writer's host, or else fails with `error`.
@@ -129,52 +134,26 @@ impl Branches {
         Ok(())
     }
 
-    /// Like [`Computes::stop_all`](crate::computes::Computes::stop_all). A writer that is killed
-    /// releases no claim, so this tries to: the branch should not stay tied to that host.
-    pub async fn stop_computes(&self, branch: &Branch, kill: bool) -> Result<Option<Error>> {
-        let mut held = None;
-        if kill
-            && branch.disposability == Disposability::Disposable
-            && let Some(timeline) = self.rows.get(&Timeline::at(branch.timeline_ref())).await?
-        {
-            let log = self.history.log(&timeline);
-            held = log.known_claim().await.map(|claim| (log, claim));
-        }
-        let loss = self.computes.stop_all(branch.timeline, kill).await?;
-        if let Some((log, claim)) = held
-            && self.computes.end_holder(&claim).await.is_ok()
-            && let Err(error) = log.clear_claim(claim.term).await
-        {
-            tracing::debug!(%error, "the claim of a killed writer stays");
-        }
-        Ok(loss)
-    }
-
     /// Makes a disposable fork an ordinary one, once its host agrees. Its sessions go on.
-    pub async fn make_ordinary(&self, path: BranchPath<'_>, request: RequestId) -> Result<Branch> {
-        let branch = self.get(path).await?;
-        request.caller.require_access(&branch)?;
+    pub async fn make_ordinary(&self, branch: &Branch, audit: Option<&AuditEntry>) -> Result<()> {
         if !branch.disposability.may_have_claim() {
-            return Ok(branch);
+            return Ok(());
         }
-        self.release_claim(path).await?;
-        let id = branch.id;
+        self.release_claim(branch).await?;
         let update = self.rows.transact(|transaction| async move {
-            let mut branch = self.settled(&transaction, path).await?;
-            if branch.id != id {
-                return Err(Error::conflict(format_args!("{path} is another branch by now")));
+            let is_same = |now: &Branch| now.timeline == branch.timeline && now.change.is_none();
+            let now = transaction.get(&branch.key()).await?.filter(is_same);
+            let now = now.ok_or_else(|| Error::unavailable("the branch is being changed"))?;
+            if now.disposability == Disposability::Disposable {
+                transaction.put(&Branch { disposability: Disposability::Former, ..now });
+                audit.inspect(|&entry| entry.clone().record(&transaction));
             }
-            if branch.disposability == Disposability::Disposable {
-                branch.disposability = Disposability::Former;
-                transaction.put(&branch);
-                path.audit(request, "branch.make-ordinary").record(&transaction);
-            }
-            Ok(branch)
+            Ok(())
         });
-        let branch = update.await?;
+        update.await?;
         // A writer that was recorded before that commit may not have made its claim yet.
         self.computes.await_start(branch.timeline).await?;
-        self.release_claim(path).await.map(|()| branch)
+        self.release_claim(branch).await
     }
 
     /// Whether that run of `host` holds a claim. This asks the acceptors of every disposable fork.
@@ -195,14 +174,36 @@ impl Branches {
         answers.try_any(std::future::ready).boxed().await
     }
 
-    async fn release_claim(&self, path: BranchPath<'_>) -> Result<()> {
-        let log = self.history.log(&self.timeline(path).await?);
-        let Some(claim) = log.head_in_detail().await?.claim else { return Ok(()) };
-        self.computes.check_holder(&claim).await?;
-        if self.computes.release_claim(&claim).await.is_err() {
-            self.computes.end_holder(&claim).await?;
-            log.clear_claim(claim.term).await?;
+    /// It never ends a holder that runs.
+    async fn release_claim(&self, branch: &Branch) -> Result<()> {
+        let timeline = self.rows.get(&Timeline::at(branch.timeline_ref())).await?;
+        let Some(log) = timeline.map(|it| self.history.log(&it)) else { return Ok(()) };
+        let head = log.head_in_detail().await?;
+        let Some(claim) = &head.claim else { return Ok(()) };
+        self.computes.check_holder(claim).await?;
+        if !self.computes.is_declared_off(claim.holder).await? {
+            let released = tokio::select! {
+                released = self.computes.release_claim(claim) => released,
+                released = prompt_until_released(&log) => return released,
+            };
+            if !released.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+                return released;
+            }
         }
-        Ok(())
+        self.computes.end_holder(claim).await?;
+        log.clear_claim(&head).await.map_err(Error::unavailable)
+    }
+}
+
+/// A holder releases its claim by winning another term. It drops that campaign on news of other
+/// members, and begins another only to defend its term.
+async fn prompt_until_released(log: &Log) -> Result<()> {
+    loop {
+        tokio::time::sleep(PROMPT_INTERVAL).await;
+        let head = log.head_in_detail().await?;
+        if head.claim.is_none() {
+            return Ok(());
+        }
+        log.prompt_election(&head).await;
     }
 }

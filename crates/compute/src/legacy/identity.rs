@@ -1,4 +1,4 @@
-//! How a host names itself in a claim, and proves that an earlier holder's process has ended.
+//! How a host proves that the process of Silt 0.2 which made a claim has ended.
 //!
 //! Its name proves nothing, and nor does its disk, since a copy may run beside a frozen machine. But
 //! one kernel gives an exclusive lock on one file to one process at a time.
