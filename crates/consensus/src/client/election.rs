@@ -40,8 +40,9 @@ impl Election {
 
     /// Asks those that have not voted, or whose vote may not count.
     pub fn canvass(&self, peers: &mut Peers) {
+        let votes = self.standing_votes(peers);
         for member in peers.everyone() {
-            if quorum::trust(&self.votes, &member) < Trust::Current {
+            if quorum::trust(&votes, &member) < Trust::Current {
                 peers.send(member, Action::Vote { term: self.term, intent: self.intent });
             }
         }
@@ -57,7 +58,19 @@ impl Election {
             return None;
         }
         self.votes.insert(reply.from, reply.status.clone());
-        quorum::election_result(peers.membership(), self.term, &self.votes)
+        quorum::election_result(peers.membership(), self.term, &self.standing_votes(peers))
+    }
+
+    /// A member that refuses its own vote can still show that a voter has restarted or gone back.
+    fn standing_votes(&self, peers: &Peers) -> Statuses {
+        let (mut heard, mut votes) = (peers.statuses().clone(), self.votes.clone());
+        heard.extend(votes.clone());
+        for (member, vote) in &mut votes {
+            if vote.recovery_status.trust == Trust::Current {
+                vote.recovery_status.trust = quorum::trust(&heard, member);
+            }
+        }
+        votes
     }
 
     /// Whether a quorum has answered without electing us. The rest may never answer.
