@@ -13,13 +13,13 @@
 
 use std::time::Duration;
 
-use silt_api::{BRANCH_NAME_LENGTH_MAX, RestoreBranch, Timestamp, check_branch_name};
+use silt_api::{RestoreBranch, Timestamp, check_branch_name};
 use silt_base::{Context, Error, ErrorKind, Lsn, Member, Result, TenantId, TimelineId};
 use silt_consensus::{TermLsn, TimelineState};
 use silt_log_client::Head;
 
 use super::protection::{check_unprotected, renew};
-use super::{BranchPath, Branches, delete_branch, put_branch, taken};
+use super::{BranchPath, Branches, delete_branch, name_for_old_state, put_branch, taken};
 use crate::cluster::placement;
 use crate::history::{self, Point};
 use crate::rows::{
@@ -491,11 +491,4 @@ fn record_restore(
         keep_as: Some(keep_as.to_owned()),
     };
     record(transaction, branch.rewound(), change);
-}
-
-/// Such as `main-before-20270104T100000.250Z`.
-fn name_for_old_state(branch: &str) -> String {
-    let suffix = format!("-before-{}", Timestamp::now().to_string().replace(['-', ':'], ""));
-    let room = branch.floor_char_boundary(BRANCH_NAME_LENGTH_MAX - suffix.len());
-    format!("{}{suffix}", &branch[..room])
 }

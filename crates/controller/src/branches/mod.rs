@@ -16,7 +16,9 @@ mod wake;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use silt_api::{At, CreateBranch, FIRST_BRANCH, Timestamp, check_branch_name};
+use silt_api::{
+    At, BRANCH_NAME_LENGTH_MAX, CreateBranch, FIRST_BRANCH, Timestamp, check_branch_name,
+};
 use silt_base::{Error, Result, TimelineId, planted};
 
 pub use self::change::record_rescue;
@@ -295,6 +297,13 @@ pub fn new_branch(name: &str, timeline: &Timeline, created_at: Timestamp) -> Bra
 /// Whether the fork is used at once, and not for long.
 fn is_for_a_run(wanted: &CreateBranch) -> bool {
     wanted.start && wanted.ttl_seconds.is_some_and(|it| it <= RUN_TIME_TO_LIVE_MAX.as_secs())
+}
+
+/// Such as `main-before-20270104T100000.250Z`.
+fn name_for_old_state(branch: &str) -> String {
+    let suffix = format!("-before-{}", Timestamp::now().to_string().replace(['-', ':'], ""));
+    let room = branch.floor_char_boundary(BRANCH_NAME_LENGTH_MAX - suffix.len());
+    format!("{}{suffix}", &branch[..room])
 }
 
 pub fn tail_name(rescued: TimelineId) -> String {
