@@ -18,21 +18,28 @@ async function allBranches(path) {
 export async function branchesView(tenant) {
   const path = ["tenants", tenant, "branches"];
   let branches;
+  // The branch and the moment. Each change makes a new object, so a reply can tell that it is late.
   let chosen;
 
   const title = html("h1", {}, tenant);
   const count = html("span", { class: "faint" });
-  const moment = html("input", { id: "moment", class: "wide", placeholder: "At its head, or a time or position" });
+  const oninput = () => setChoice(chosen?.name);
+  const moment = html("input", { id: "moment", class: "wide", placeholder: "At its head, or a time or position", oninput });
   const name = html("input", { id: "name", required: "", placeholder: "New branch's name" });
   const url = html("input", { id: "url", class: "wide", readonly: "", hidden: "" });
   const filter = html("input", { id: "filter", class: "wide", placeholder: "Filter branches", oninput: redraw });
   const chart = branchChart(choose);
 
   function choose(branch, time) {
-    chosen = branch.name;
-    title.textContent = `${tenant}/${chosen}`;
     moment.value = time?.toISOString() ?? "";
-    url.hidden = true;
+    setChoice(branch.name);
+  }
+
+  function setChoice(name) {
+    chosen = { name, at: moment.value || undefined };
+    title.textContent = `${tenant}/${name ?? ""}`;
+    Object.assign(url, { value: "", hidden: true });
+    chart.mark(name, chosen.at ? (chosen.at.includes("/") ? NaN : Date.parse(chosen.at)) : null);
   }
 
   function redraw() {
@@ -42,20 +49,26 @@ export async function branchesView(tenant) {
   }
 
   async function fork() {
-    const body = { name: name.value, from: chosen, at: moment.value || undefined };
+    const asked = chosen;
+    const body = { name: name.value, from: asked?.name, at: asked?.at };
     const branch = await call("POST", path, { body });
     branches.push(branch);
     name.value = "";
-    choose(branch);
+    if (asked === chosen) choose(branch);
     redraw();
     notify(`Created ${tenant}/${branch.name} at ${branch.forked_at}.`);
   }
 
   async function copyUrl() {
-    const reply = await call("GET", [...path, chosen, "url"], { query: { at: moment.value } });
+    const asked = chosen;
+    const reply = await call("GET", [...path, asked?.name, "url"], { query: { at: asked?.at } });
+    if (asked !== chosen) return;
     Object.assign(url, { value: reply.url, hidden: false }).select();
-    await navigator.clipboard.writeText(reply.url);
-    notify(moment.value ? "Copied a read-only URL of that moment." : "Copied the URL.");
+    // Browsers give a clipboard only to pages that came over HTTPS, or from localhost.
+    await navigator.clipboard?.writeText(reply.url);
+    const branch = `${tenant}/${asked.name}`;
+    const what = asked.at ? `a read-only URL of ${branch} at ${asked.at}` : `the URL of ${branch}`;
+    notify(`${navigator.clipboard ? "Copied" : "Selected"} ${what}.`);
   }
 
   branches = await allBranches(path);

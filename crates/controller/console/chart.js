@@ -47,9 +47,7 @@ export function branchChart(choose) {
   function pick(event, { branch, start }) {
     const x = event.clientX - element.getBoundingClientRect().left;
     const time = first + ((x - NAMES_WIDTH) / width()) * (now - first);
-    chosen = { name: branch.name, time: time >= start && time < now ? new Date(time) : null };
-    choose(branch, chosen.time);
-    draw();
+    choose(branch, time >= start && time < now ? new Date(time) : null);
   }
 
   function drawRow(index) {
@@ -65,7 +63,7 @@ export function branchChart(choose) {
       svg("text", { x: 12, y }, name),
       parentRow == null ? null : svg("path", { class: "fork", d: `M${x},${Math.max(0, yOf(parentRow))} V${y}` }),
       svg("path", { class: branch.expires_at ? "life expires" : "life", d: `M${x},${y} H${xOf(now)}` }),
-      isChosen ? svg("circle", { class: "moment", cx: xOf(chosen.time ?? now), cy: y, r: 5 }) : null,
+      isChosen && !Number.isNaN(chosen.time) ? svg("circle", { class: "moment", cx: xOf(chosen.time ?? now), cy: y, r: 5 }) : null,
     );
   }
 
@@ -89,6 +87,11 @@ export function branchChart(choose) {
   new ResizeObserver(draw).observe(element);
   return {
     element,
+    // `time` is null for the head, and NaN for a moment that is no time.
+    mark(name, time) {
+      chosen = { name, time };
+      draw();
+    },
     show(branches) {
       rows = arrange(branches);
       now = Date.now();

@@ -22,7 +22,7 @@ function signInView() {
     "section",
     { class: "sign-in" },
     html("h1", {}, "Sign in"),
-    html("p", { class: "faint" }, "Paste secrets/operator.token, or a token from `silt token create`."),
+    html("p", { class: "faint" }, "Paste secrets/operator.token, or another operator's token."),
     form(signIn, token, html("button", { class: "primary" }, "Sign in")),
   );
 }

@@ -21,7 +21,7 @@ export async function tenantsView() {
   async function load(after) {
     const prefix = search.value;
     const page = await call("GET", ["tenants"], { query: { prefix, after } });
-    if (prefix !== search.value) return;
+    if (prefix !== search.value || (after && after !== next)) return;
     if (!after) body.replaceChildren();
     body.append(...page.items.map(tenantRow));
     next = page.next;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use silt_base::{Error, Lsn, Member, Result, TenantId, TimelineId};
+use silt_base::{BootId, Error, Lsn, Member, Result, TenantId, TimelineId};
 use silt_consensus::dates::StampReport;
 use silt_consensus::witness::CatalogMark;
 use silt_consensus::{
@@ -247,9 +247,15 @@ impl log::Service for Calls {
         Ok(Testimonies { testimonies: testimonies.collect(), next })
     }
 
-    async fn vouch(&self, caller: &Principal, member: Member) -> Result<()> {
+    async fn vouch(&self, caller: &Principal, member: Member, boot: Option<BootId>) -> Result<()> {
         caller.require(&[Role::Controller])?;
         let engine = running_as(&self.server.confirmed, member).await?;
+        if boot.is_some_and(|boot| boot != self.server.node.boot()) {
+            return Err(Error::conflict(format_args!(
+                "{} has started again since this request was made; check its disk, and vouch anew",
+                member.node
+            )));
+        }
         tracing::warn!("an operator vouches that this disk is no old copy");
         engine.check(engine.store.vouch())
     }

@@ -202,7 +202,7 @@ async fn a_log_that_most_members_have_forgotten_is_not_copied_back_to_them() {
     tokio::time::sleep(2 * WRITER_SILENCE).await;
     // Its machine has restarted, so it could be blank because its disk is an old copy.
     assert!(!forgotten.log.is_gone().await);
-    group.calls(2).vouch(group.members[2]).await.unwrap();
+    group.calls(2).vouch(group.members[2], None).await.unwrap();
     until("it may be discarded", async || {
         let statuses = [group.status(1, &forgotten).await, group.status(2, &forgotten).await];
         assert!(statuses.iter().flatten().all(|status| status.end == START), "it was revived");

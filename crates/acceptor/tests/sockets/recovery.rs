@@ -122,8 +122,10 @@ async fn doubts_outlive_the_process_until_an_operator_vouches() {
         group.stop_node(0).await;
     }
     group.start_node(0);
-    until("the operator is heard", async || group.calls(0).vouch(group.members[0]).await.is_ok())
-        .await;
+    until("the operator is heard", async || {
+        group.calls(0).vouch(group.members[0], None).await.is_ok()
+    })
+    .await;
     timeline.write(5, 1000).await;
     group.stop_node(0).await;
     group.start_node(0);

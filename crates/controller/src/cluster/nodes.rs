@@ -13,7 +13,9 @@ use silt_wire::{Dialer, NodeEntry, Role};
 use super::roster::{Known, NODES_HEARD, Roster, Verdict};
 use crate::Options;
 use crate::metrics::METRICS;
-use crate::rows::{self, Key, MemberIndex, Row, Rows, Volume};
+use crate::rows::{
+    self, AuditEntry, Key, MemberIndex, Receipt, RequestId, Row, Rows, Transaction, Volume,
+};
 
 const TICK: Duration = Duration::from_millis(100);
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -122,9 +124,21 @@ impl Nodes {
         }
     }
 
-    pub async fn set_draining(&self, name: NodeName, is_draining: bool) -> Result<Known> {
+    /// Fails with `allowed`, unless the request is a repeat.
+    pub async fn set_draining(
+        &self,
+        name: NodeName,
+        is_draining: bool,
+        allowed: Result<()>,
+        request: RequestId,
+    ) -> Result<Known> {
         self.sync().await?;
+        let (allowed, action) = (&allowed, if is_draining { "node.drain" } else { "node.resume" });
         let update = self.rows.transact(|transaction| async move {
+            if !record_if_new(&transaction, request, action, name).await? {
+                return Ok(());
+            }
+            allowed.clone()?;
             let row = transaction.get(&rows::Node::at(name)).await?.ok_or_else(|| unknown(name))?;
             transaction.put(&rows::Node { is_draining, ..row });
             Ok(())
@@ -134,11 +148,22 @@ impl Nodes {
         self.roster().get(name).cloned().ok_or_else(|| unknown(name))
     }
 
-    pub async fn remove(&self, name: NodeName) -> Result<()> {
-        let remove = self.rows.write(|transaction| {
-            transaction.delete(rows::Node::at(name));
-            transaction.delete(Volume::at(name));
-            transaction.delete(rows::Ticket::at(name));
+    /// Fails with `allowed`, unless the request is a repeat.
+    pub async fn remove(
+        &self,
+        name: NodeName,
+        allowed: Result<()>,
+        request: RequestId,
+    ) -> Result<()> {
+        let allowed = &allowed;
+        let remove = self.rows.transact(|transaction| async move {
+            if record_if_new(&transaction, request, "node.remove", name).await? {
+                allowed.clone()?;
+                transaction.delete(rows::Node::at(name));
+                transaction.delete(Volume::at(name));
+                transaction.delete(rows::Ticket::at(name));
+            }
+            Ok(())
         });
         remove.await?;
         self.sync().await
@@ -269,6 +294,21 @@ impl Nodes {
         });
         update.await
     }
+}
+
+/// Writes the request's receipt and its event, unless it has taken effect before.
+async fn record_if_new(
+    transaction: &Transaction,
+    request: RequestId,
+    action: &str,
+    node: NodeName,
+) -> Result<bool> {
+    let is_new = Receipt::find(transaction, request).await?.is_none();
+    if is_new {
+        transaction.put(&Receipt::new(request));
+        AuditEntry::new(Some(request.caller), action, node).record(transaction);
+    }
+    Ok(is_new)
 }
 
 fn unknown(name: NodeName) -> Error {

@@ -16,8 +16,9 @@ use utoipa_axum::routes;
 
 use super::extract::{Body, Call, Operator, Path};
 use super::{Reply, Routes, Shared};
+use crate::cluster::placement::check_can_drain;
 use crate::cluster::roster::{Health, Known};
-use crate::rows::{AuditEntry, EndedBoot};
+use crate::rows::{AuditEntry, EndedBoot, Receipt};
 
 /// Nodes must be listed while the catalog is down, so a figure that needs it is then left out.
 const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
@@ -55,9 +56,7 @@ async fn drain_node(
     Operator(call): Operator,
     Path(named): Path<Named>,
 ) -> Reply<Node> {
-    let name = named.node.parse()?;
-    crate::cluster::placement::check_can_drain(&controller.nodes.roster(), name)?;
-    set_draining(&controller, &call, name, true).await
+    set_draining(&controller, &call, named.node.parse()?, true).await
 }
 
 /// Lets a draining or drained node take work again.
@@ -86,8 +85,18 @@ async fn vouch_for_node(
     let Some((member, node)) = node.and_then(|node| Some((node.row.member()?, node))) else {
         return Err(Error::not_found(format_args!("there is no acceptor {name}")).into());
     };
-    audit(&controller, &call, "node.vouch", name).await?;
-    log::Client::new(controller.node.dialer(), name).vouch(member).await?;
+    // The operator's word is about the start that runs now. A later one may be on an old copy.
+    let (request, boot) = (call.request, node.row.boot);
+    let record = controller.rows.transact(|transaction| async move {
+        if let Some(receipt) = Receipt::find(&transaction, request).await? {
+            return receipt.made.unwrap_or_default().parse();
+        }
+        transaction.put(&Receipt { made: Some(boot.to_string()), ..Receipt::new(request) });
+        AuditEntry::new(Some(request.caller), "node.vouch", name).record(&transaction);
+        Ok(boot)
+    });
+    let boot = record.await?;
+    log::Client::new(controller.node.dialer(), name).vouch(member, Some(boot)).await?;
     Ok(Json(show(&controller, node).await?))
 }
 
@@ -134,12 +143,15 @@ async fn remove_node(
     Path(named): Path<Named>,
 ) -> Reply<Done> {
     let name = named.node.parse()?;
-    let Some(node) = controller.nodes.roster().get(name).cloned() else { return Ok(Json(Done {})) };
-    if !node.is_silent() || !controller.healer.is_empty(&node).await? {
-        return Err(Error::conflict(format_args!("drain {name} and switch it off first")).into());
-    }
-    controller.nodes.remove(name).await?;
-    audit(&controller, &call, "node.remove", name).await?;
+    let remove = || async {
+        let Some(node) = controller.nodes.roster().get(name).cloned() else { return Ok(()) };
+        let allowed = match node.is_silent() && controller.healer.is_empty(&node).await? {
+            true => Ok(()),
+            false => Err(Error::conflict(format_args!("drain {name} and switch it off first"))),
+        };
+        controller.nodes.remove(name, allowed, call.request).await
+    };
+    controller.rows.answer(call.request, remove).await?;
     Ok(Json(Done {}))
 }
 
@@ -149,8 +161,12 @@ async fn set_draining(
     name: NodeName,
     is_draining: bool,
 ) -> Reply<Node> {
-    let node = controller.nodes.set_draining(name, is_draining).await?;
-    audit(controller, call, if is_draining { "node.drain" } else { "node.resume" }, name).await?;
+    let set = || {
+        let roster = controller.nodes.roster();
+        let allowed = if is_draining { check_can_drain(&roster, name) } else { Ok(()) };
+        controller.nodes.set_draining(name, is_draining, allowed, call.request)
+    };
+    let node = controller.rows.answer(call.request, set).await?;
     Ok(Json(show(controller, node).await?))
 }
 

@@ -260,7 +260,11 @@ async fn a_drain_that_has_begun_is_not_refused_when_it_is_repeated() {
     let check = || placement::check_can_drain(&controller.nodes.roster(), name("first"));
     assert!(check().is_err(), "no other page server could take over");
     controller.nodes.sync().await.unwrap();
-    controller.nodes.set_draining(name("first"), true).await.unwrap();
+    controller
+        .nodes
+        .set_draining(name("first"), true, Ok(()), crate::rows::RequestId::new(rand::random()))
+        .await
+        .unwrap();
     check().unwrap();
 }
 

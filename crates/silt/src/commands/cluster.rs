@@ -133,7 +133,7 @@ impl NodeStatus {
             (None, _) => "stopped",
             (Some(process), _) if !process.is_serving => "starting",
             (Some(_), Some(listed)) => &listed.state,
-            (Some(_), None) => "up",
+            (Some(_), None) => "unknown",
         };
         let state = state.to_owned();
         let storage_faults = listed.iter().flat_map(|it| it.storage_faults.clone()).collect();
@@ -160,11 +160,12 @@ impl NodeStatus {
 }
 
 pub async fn status(context: &Context) -> Result<()> {
-    let (url, nodes) = if context.is_remote() {
-        (None, context.client()?.nodes().await?.into_iter().map(NodeStatus::listed).collect())
+    let (url, (nodes, error)) = if context.is_remote() {
+        let listed = context.client()?.nodes().await?;
+        (None, (listed.into_iter().map(NodeStatus::listed).collect(), None))
     } else {
         let cluster = context.local()?;
-        (Some(cluster.url()), local_status(&cluster, context.client().ok()).await)
+        (Some(cluster.url()), local_status(&cluster, context.client()).await)
     };
     let rows = nodes.iter().map(|node: &NodeStatus| {
         let (name, role, state) = (node.name.to_string(), node.role.clone(), node.state.clone());
@@ -214,7 +215,9 @@ pub async fn status(context: &Context) -> Result<()> {
         Some(age) => format!("\nThe catalog is backed up as of {age} ago"),
         None => "\nNo controller reports a backup of the catalog".into(),
     };
-    context.output.show(&json!({ "url": url, CATALOG_SNAPSHOT_AGE: age, "nodes": nodes }), text)
+    text.extend(error.iter().map(|it| format!("\nNo controller says how the nodes are: {it}")));
+    let fields = json!({ "url": url, CATALOG_SNAPSHOT_AGE: age, "nodes": nodes, "error": error });
+    context.output.show(&fields, text)
 }
 
 fn unfinished_upgrade(nodes: &[NodeStatus]) -> Option<String> {
@@ -227,13 +230,19 @@ fn unfinished_upgrade(nodes: &[NodeStatus]) -> Option<String> {
     Some(format!("\nThe upgrade is not finished{}", detail.unwrap_or_default()))
 }
 
-async fn local_status(cluster: &LocalCluster, client: Option<Client>) -> Vec<NodeStatus> {
-    let ask = async { client?.retrying_for(Duration::ZERO).nodes().await.ok() };
-    let listed = tokio::time::timeout(STATUS_PATIENCE, ask).await.ok().flatten();
+/// Processes and ports are known without a controller, so its error comes beside them.
+async fn local_status(
+    cluster: &LocalCluster,
+    client: Result<Client>,
+) -> (Vec<NodeStatus>, Option<String>) {
+    let ask = async { client?.retrying_for(Duration::ZERO).nodes().await };
+    let listed = tokio::time::timeout(STATUS_PATIENCE, ask).await;
+    let listed = listed.unwrap_or_else(|_| Err(Error::unavailable("no answer in time")));
+    let error = listed.as_ref().err().map(Error::to_string);
     let mut listed: BTreeMap<_, _> =
         listed.into_iter().flatten().map(|node| (node.name, NodeStatus::listed(node))).collect();
     let local = |node| NodeStatus::local(cluster, node, listed.remove(&node.name));
     let mut nodes: Vec<_> = cluster.nodes().iter().map(local).collect();
     nodes.extend(listed.into_values());
-    nodes
+    (nodes, error)
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use silt_base::{Lsn, Member, Membership, TenantId, TimelineId};
+use silt_base::{BootId, Lsn, Member, Membership, TenantId, TimelineId};
 use silt_consensus::dates::{StampReport, WallTime};
 use silt_consensus::witness::CatalogMark;
 use silt_consensus::{DiskWatermark, Epoch, RecoveryResponse, Uptime};
@@ -106,8 +106,8 @@ crate::service! {
         timeline: TimelineId,
     ) -> Testimonies;
 
-    /// An operator's word that `member`'s disk is no old copy.
-    fn vouch(member: Member) -> ();
+    /// An operator's word that `member`'s disk is no old copy, as it runs since `boot`.
+    fn vouch(member: Member, boot: Option<BootId>) -> ();
 
     /// From a controller: has `member` store `shown` if it follows the mark that it holds. Returns
     /// the one that it holds then.

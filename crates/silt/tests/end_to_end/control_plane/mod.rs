@@ -12,6 +12,7 @@ mod healing;
 mod late_requests;
 mod minority;
 mod names;
+mod node_requests;
 mod old_catalog;
 mod prepared_times;
 mod quotas;

@@ -91,8 +91,27 @@ with Chrome(options=options, service=Service(shutil.which("chromedriver"))) as b
     assert browser.execute_script(on_top), "the chart hides notices"
     type_into("#filter", "from-")
     until(lambda: len(every("[data-branch]")) == 1)
+    assert every(".chosen[data-branch=from-console]"), "the chart marks another branch than the next fork's parent"
     click("#copy")
     print(until(lambda: the("#url").get_attribute("value")))
+    type_into("#moment", os.environ["FORK_AT"])
+    assert not the("#url").is_displayed(), "the head's URL stands under a moment"
+
+    hold_next_reply = """
+        const fetchNow = window.fetch;
+        window.fetch = async (...request) => {
+            window.fetch = fetchNow;
+            const content = await (await fetchNow(...request)).json();
+            await new Promise((release) => (window.release = release));
+            return { ok: true, json: () => content };
+        };
+    """
+    browser.execute_script(hold_next_reply)
+    click("#copy")
+    until(lambda: browser.execute_script("return !!window.release"))
+    click("[data-branch=from-console]")
+    browser.execute_script("window.release()")
+    assert not the("#url").is_displayed(), "a late URL stands under another choice"
 
     click("a[href='#/nodes']")
     until(lambda: "acceptor-3" in text() and "too young" in text())

@@ -1,0 +1,11 @@
+# A reset ignored the fields of a restore
+
+**Found by** a model's outside test of the clients and the API.
+
+**Showed** when `at` and `keep_as` were sent to `reset` by mistake. It succeeded, dropped the fork's rows, and kept nothing.
+
+**Cause.** Unknown fields were refused by the reader of a body, and an operation that takes none has no such reader.
+
+**Fix.** One layer refuses fields for every change whose OpenAPI description has no body. An empty body and `{}` pass. It adds no wait.
+
+**Test.** `a_change_that_takes_no_body_refuses_one_with_fields`.
