@@ -7,6 +7,7 @@ mod workload;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
@@ -108,7 +109,9 @@ async fn local(
     let cluster = Cluster::start(programs, &run.record, layout, is_isolated).await?;
     let bulk = if upgrade_to.is_some() { Bulk::SMALL } else { Bulk::local() };
     let mut workload = Workload::start(&cluster.target, run.seed, bulk, &run.record).await?;
-    let recorder = Recorder::create(&run.record.join(FAULTS_FILE))?;
+    let recorder = Arc::new(Recorder::create(&run.record.join(FAULTS_FILE))?);
+    let while_in_use = Arc::downgrade(&recorder);
+    std::thread::spawn(move || nemesis::record_starvation(&while_in_use));
     let rage_and_examine = async {
         let raged = if let Some(next) = upgrade_to {
             workload.resume_waking();

@@ -148,6 +148,9 @@ impl<'a> History<'a> {
             let holds = !matches!(write.commit.outcome, Outcome::RolledBack);
             let complaint = format_args!("a rollback took effect: {:?}", write.commit);
             verdict.expect(Promise::ExactReads, holds, write.span, complaint);
+            let holds = !matches!(write.commit.outcome, Outcome::Refused);
+            let complaint = format_args!("a write failed, and took effect: {:?}", write.commit);
+            verdict.expect(Promise::FailuresHaveNoEffect, holds, write.span, complaint);
             if matches!(write.commit.outcome, Outcome::Forbidden) {
                 let complaint = format_args!("an old session committed {:?}", write.commit);
                 verdict.expect(Promise::NoTrespass, false, write.span, complaint);

@@ -50,6 +50,7 @@ pub fn kind_of(operation: &Operation) -> Option<&'static str> {
             Outcome::Acknowledged(_) if commit.migration.is_some() => "migrations",
             Outcome::Acknowledged(_) => "commits",
             Outcome::RolledBack => "rollbacks",
+            Outcome::Refused => "writes reported as failed",
             Outcome::Unknown => "commits of unknown outcome",
             Outcome::Forbidden => "commits of old sessions",
         },

@@ -2,6 +2,7 @@
 
 mod asynchronous;
 mod branches;
+mod causes;
 mod chains;
 mod coverage;
 mod endings;
@@ -26,7 +27,7 @@ use std::path::Path;
 use silt_base::Result;
 
 use self::chains::Chains;
-use crate::record::{self, ENDINGS_FILE, Event, FAULTS_FILE, Fault, OPERATIONS_FILE, Span};
+use crate::record::{self, ENDINGS_FILE, Ending, Event, FAULTS_FILE, Fault, OPERATIONS_FILE, Span};
 
 const EXAMPLES_KEPT: usize = 5;
 
@@ -40,6 +41,7 @@ pub enum Promise {
     HistoryIsKept,
     CleanStopsKeep,
     ForksHaveAsynchronousCommits,
+    FailuresHaveNoEffect,
     NoTrespass,
     ServiceReturns,
     RestartsFailNoRun,
@@ -78,12 +80,11 @@ impl Verdict {
 pub fn check(dir: &Path) -> Result<bool> {
     let events: Vec<Event> = record::load(&dir.join(OPERATIONS_FILE))?;
     let faults: Vec<Fault> = record::load(&dir.join(FAULTS_FILE))?;
-    let mut verdict = judge(&events, &faults);
-    panics::judge(dir, &mut verdict)?;
     // Nobody watches a cluster that runs elsewhere.
-    if dir.join(ENDINGS_FILE).exists() {
-        endings::judge(&record::load(&dir.join(ENDINGS_FILE))?, &faults, &mut verdict);
-    }
+    let endings = dir.join(ENDINGS_FILE);
+    let endings = if endings.exists() { record::load(&endings)? } else { Vec::new() };
+    let mut verdict = judge(&events, &faults, &endings);
+    panics::judge(dir, &mut verdict)?;
     let summary = report::summary(&events, &faults, &verdict);
     print!("{summary}");
     std::fs::write(dir.join("verdict.txt"), summary)?;
@@ -92,7 +93,7 @@ pub fn check(dir: &Path) -> Result<bool> {
     Ok(verdict.broken().is_empty())
 }
 
-fn judge(events: &[Event], faults: &[Fault]) -> Verdict {
+fn judge(events: &[Event], faults: &[Fault], endings: &[Ending]) -> Verdict {
     let mut verdict = Verdict::default();
     let chains = Chains::of(events);
     let writers = writers::Writers::of(events);
@@ -101,7 +102,8 @@ fn judge(events: &[Event], faults: &[Fault]) -> Verdict {
     pages::judge(events, &chains, &mut verdict);
     times::judge(events, &chains, &mut verdict);
     log::judge(events, &mut verdict);
-    naps::judge(events, faults, &mut verdict);
+    naps::judge(events, faults, endings, &mut verdict);
+    endings::judge(endings, faults, &mut verdict);
     asynchronous::judge(events, faults, &mut verdict);
     outages::judge(events, faults, &mut verdict);
     restarts::judge(events, faults, &mut verdict);

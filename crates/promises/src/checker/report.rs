@@ -20,6 +20,7 @@ impl Promise {
             Self::HistoryIsKept => "the history window is kept",
             Self::CleanStopsKeep => "only a clean stop keeps unlogged rows",
             Self::ForksHaveAsynchronousCommits => "a fork has asynchronous commits",
+            Self::FailuresHaveNoEffect => "a statement that has failed has no effect",
             Self::NoTrespass => "old passwords and read-only URLs write nothing",
             Self::ServiceReturns => "service returns",
             Self::RestartsFailNoRun => "a rolling restart fails no run",

@@ -10,6 +10,7 @@ mod etcd;
 mod network;
 mod node;
 pub mod operator;
+mod starvation;
 mod strike;
 mod upgrade;
 
@@ -29,6 +30,7 @@ pub use self::disasters::{Disaster, befall};
 pub use self::endings::watch;
 use self::node::{Kind, Node};
 pub use self::operator::stand_by;
+pub use self::starvation::record_starvation;
 use self::strike::Strike;
 pub use self::upgrade::upgrade;
 use crate::record::FaultKind::{self, *};

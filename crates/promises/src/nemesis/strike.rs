@@ -75,6 +75,7 @@ impl<'a> Strike<'a> {
             FaultKind::Calm => None,
             FaultKind::UnrecordedCrash => self.crash().await,
             FaultKind::PowerLoss
+            | FaultKind::Starvation
             | FaultKind::RollingRestart
             | FaultKind::OldCatalog
             | FaultKind::LostDisks => {

@@ -35,12 +35,11 @@ impl Client {
             world.attempt("commit asynchronously", session.rows(&seed)).await?;
             let fork = self.fork(parent, None).await?;
             let span = Span::since(start);
-            let read = async {
-                let answer = Session::connect(&world, &fork.url).await?.rows(READ).await?;
-                Ok((field(&answer, 0, 0)?, field(&answer, 0, 1)?))
-            };
-            if let Ok((rows, last)) = world.attempt("read asynchronous commits", read).await {
-                world.record_span(span, Operation::AsynchronousCommit { committed, rows, last });
+            if let Ok((rows, last)) = self.read_seeds(&fork).await {
+                let parents_last =
+                    if last < committed { self.last_seed(parent).await } else { None };
+                let found = Operation::AsynchronousCommit { committed, rows, last, parents_last };
+                world.record_span(span, found);
             }
             self.delete(&fork).await;
             if !self.rest(PAUSE_MS).await {
@@ -48,5 +47,25 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    /// How many there are, and the last.
+    async fn read_seeds(&self, branch: &Branch) -> Result<(u64, u64)> {
+        let read = async {
+            let answer = Session::connect(&self.world, &branch.url).await?.rows(READ).await?;
+            Ok((field(&answer, 0, 0)?, field(&answer, 0, 1)?))
+        };
+        self.world.attempt("read asynchronous commits", read).await
+    }
+
+    /// Asks until it gets an answer, or the run ends.
+    async fn last_seed(&mut self, branch: &Branch) -> Option<u64> {
+        loop {
+            match self.read_seeds(branch).await {
+                Ok((_, last)) => return Some(last),
+                Err(_) if self.rest(PAUSE_MS).await => {}
+                Err(_) => return None,
+            }
+        }
     }
 }

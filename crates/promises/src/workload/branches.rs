@@ -9,7 +9,7 @@ use silt_base::{ErrorKind, Result};
 use super::Client;
 use super::lane_writer::LaneWriter;
 use super::world::{Branch, Landmark};
-use crate::record::{LANES, Operation, now};
+use crate::record::{LANES, Operation, fork_name, now};
 
 const FORK_PAUSE_MS: u64 = 1200;
 const REVISIT_PAUSE_MS: u64 = 1500;
@@ -76,7 +76,7 @@ impl Client {
             at,
             disposable,
             ttl_seconds: Some(TIME_TO_LIVE_SECONDS),
-            ..CreateBranch::fork(format!("fork-{id}"), &parent.name)
+            ..CreateBranch::fork(fork_name(id), &parent.name)
         };
         let create = world.api.create_branch(&self.tenant().name, &request);
         let made = world.attempt_at("fork", landmark, create).await?;

@@ -7,7 +7,7 @@ use silt_api::{FIRST_BRANCH, Timestamp};
 use silt_base::{Error, Result};
 
 use super::migrations;
-use super::session::{Reach, Rows, Session, field};
+use super::session::{Failure, Reach, Rows, Session, field};
 use super::world::{Branch, Landmark, World};
 use crate::record::*;
 
@@ -26,6 +26,8 @@ pub struct LaneWriter {
     compute: ComputeId,
     lane: usize,
     tip: WriteId,
+    /// The server has reported a statement up to its `COMMIT` as failed.
+    is_refused: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -53,7 +55,8 @@ impl LaneWriter {
             Ok((session, field(&rows, 0, 0)?))
         };
         let (session, compute) = world.attempt("connect", connect).await?;
-        let mut writer = Self { session, branch: branch.clone(), compute, lane, tip: 0 };
+        let mut writer =
+            Self { session, branch: branch.clone(), compute, lane, tip: 0, is_refused: false };
         writer.audit(world).await?;
         Ok(writer)
     }
@@ -117,6 +120,7 @@ impl LaneWriter {
             _ if ending == Ending::RollBack => Outcome::RolledBack,
             Ok(landmark) => Outcome::Acknowledged(landmark.positions),
             Err(_) if ending == Ending::ForbiddenCommit => Outcome::Forbidden,
+            Err(_) if self.is_refused => Outcome::Refused,
             Err(_) => Outcome::Unknown,
         };
         let Self { compute, lane, tip: parent, .. } = *self;
@@ -132,7 +136,7 @@ impl LaneWriter {
     }
 
     async fn transact(
-        &self,
+        &mut self,
         id: WriteId,
         size: u32,
         migration: Option<Migration>,
@@ -140,7 +144,7 @@ impl LaneWriter {
     ) -> Result<Landmark> {
         const INSERTED: &str = "select pg_current_wal_insert_lsn()";
         const FLUSHED: &str = "select pg_current_wal_flush_lsn()";
-        let Self { lane, tip, session, .. } = self;
+        let Self { lane, tip, session, is_refused, .. } = self;
         let begin = format!("begin; {INSERTED}");
         let change = format!("select advance({lane}, {tip}, {id}, {size}); {INSERTED}");
         let (mut rows, body) = match migration {
@@ -153,7 +157,11 @@ impl LaneWriter {
         };
         rows.extend(match ending {
             Ending::Commit | Ending::ForbiddenCommit => {
-                session.rows(&format!("{body}; commit; {FLUSHED}")).await?
+                let answer = session.try_rows(&format!("{body}; commit; {FLUSHED}")).await;
+                answer.map_err(|Failure { error, statement }| {
+                    *is_refused = statement.is_some_and(|it| it <= body.split(';').count());
+                    error
+                })?
             }
             Ending::RollBack => session.rows(&format!("{body}; rollback; {FLUSHED}")).await?,
             Ending::TwoPhases => [

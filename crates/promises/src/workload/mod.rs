@@ -15,6 +15,7 @@ mod runs;
 mod session;
 mod stays;
 mod truncations;
+mod waiters;
 mod world;
 mod writers;
 
@@ -108,6 +109,7 @@ impl Workload {
         workload.spawn(SMALLEST_TENANT, Client::truncate_often);
         workload.spawn(SMALLEST_TENANT, Client::take_naps);
         workload.spawn(SMALLEST_TENANT, Client::commit_asynchronously);
+        workload.spawn(SMALLEST_TENANT, Client::stop_among_waiters);
         Ok(workload)
     }
 

@@ -60,7 +60,8 @@ impl Client {
             }
             session = connect().await?;
             let after = read(&session).await?;
-            world.record(start, Operation::Nap(Nap { was_killed: kill, before, after }));
+            let nap = Nap { branch: fork.id, was_killed: kill, before, after };
+            world.record(start, Operation::Nap(nap));
         }
         Ok(())
     }

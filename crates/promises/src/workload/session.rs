@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use futures::SinkExt;
+use futures::{SinkExt, TryStreamExt};
 use silt_base::{Error, ErrorKind, Result};
 use tokio::task::JoinHandle;
 use tokio_postgres::SimpleQueryMessage;
@@ -18,6 +18,14 @@ const AUDIT_LANES: &str = "select * from audit";
 const AUDIT_EVERYTHING: &str = "lock stock in access share mode;
     select * from audit, stock_by_scan() scan, stock_by_index() index order by lane";
 const LANE_COLUMNS: usize = 8;
+/// The one class of SQLSTATE that leaves a statement's outcome unknown.
+const CONNECTION_ERRORS: &str = "08";
+
+pub struct Failure {
+    pub error: Error,
+    /// The statement that the server reported as failed, counted from zero.
+    pub statement: Option<usize>,
+}
 
 /// How much an audit reads.
 #[derive(Clone, Copy, PartialEq)]
@@ -40,12 +48,28 @@ impl Session {
 
     /// The rows of all statements in `sql`.
     pub async fn rows(&self, sql: &str) -> Result<Rows> {
-        let messages = self.client.simple_query(sql).await.map_err(describe)?;
-        let rows = messages.iter().filter_map(|message| {
-            let SimpleQueryMessage::Row(row) = message else { return None };
-            Some((0..row.len()).map(|column| row.get(column).unwrap_or("0").to_owned()).collect())
-        });
-        Ok(rows.collect())
+        self.try_rows(sql).await.map_err(|failure| failure.error)
+    }
+
+    pub async fn try_rows(&self, sql: &str) -> Result<Rows, Failure> {
+        let (mut rows, mut answered) = (Rows::new(), 0);
+        let read = async {
+            let mut messages = std::pin::pin!(self.client.simple_query_raw(sql).await?);
+            while let Some(message) = messages.try_next().await? {
+                match message {
+                    SimpleQueryMessage::Row(row) => {
+                        let text = |column| row.get(column).unwrap_or("0").to_owned();
+                        rows.push((0..row.len()).map(text).collect());
+                    }
+                    SimpleQueryMessage::CommandComplete(_) => answered += 1,
+                    _ => {}
+                }
+            }
+            Ok::<_, tokio_postgres::Error>(())
+        };
+        let Err(error) = read.await else { return Ok(rows) };
+        let is_certain = error.code().is_some_and(|it| !it.code().starts_with(CONNECTION_ERRORS));
+        Err(Failure { error: describe(error), statement: is_certain.then_some(answered) })
     }
 
     /// Runs a `copy ... from stdin`.

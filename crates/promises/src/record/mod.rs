@@ -3,6 +3,8 @@
 //! This is all that the three parts share. The workload and the nemesis write it without judging,
 //! and the checker judges it without touching a cluster.
 
+mod faults;
+
 use std::fs::File;
 use std::io::{BufRead, BufReader, LineWriter, Write};
 use std::path::Path;
@@ -13,6 +15,8 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use silt_base::{Context, Error, Lsn, Result};
+
+pub use self::faults::{Ended, Ending, Fault, FaultKind};
 
 pub const OPERATIONS_FILE: &str = "operations.jsonl";
 pub const FAULTS_FILE: &str = "faults.jsonl";
@@ -38,6 +42,10 @@ pub type BranchId = u32;
 pub type WriteId = u64;
 /// Tells one run of one Postgres from all others.
 pub type ComputeId = u64;
+
+pub fn fork_name(id: BranchId) -> String {
+    format!("fork-{id}")
+}
 
 pub const fn micros(duration: Duration) -> Time {
     duration.as_micros() as Time
@@ -142,6 +150,8 @@ pub enum Operation {
         committed: u64,
         rows: u64,
         last: u64,
+        /// If the fork lacks a row, the last that its parent had afterwards, unless the run ended first.
+        parents_last: Option<u64>,
     },
     /// The position that Silt gave for a time after the commit of `write` and before that of `next`.
     Time {
@@ -216,6 +226,8 @@ pub struct Stock {
 pub enum Outcome {
     Acknowledged(Positions),
     RolledBack,
+    /// The server said that it had failed, before answering its `COMMIT`.
+    Refused,
     Unknown,
     /// It got an error or no answer, in a session that had lost the right to commit.
     Forbidden,
@@ -277,6 +289,7 @@ pub struct Page {
 /// A compute was stopped, and the next one was started. The span covers both reads.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Nap {
+    pub branch: BranchId,
     pub was_killed: bool,
     pub before: Unlogged,
     pub after: Unlogged,
@@ -302,92 +315,6 @@ pub enum LogStep {
 
 impl LogStep {
     pub const ENTRY_BYTES: u64 = 64;
-}
-
-/// A fault that really happened. It was in full force for all of its span.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Fault {
-    pub span: Span,
-    pub kind: FaultKind,
-    pub nodes: Vec<String>,
-}
-
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum FaultKind {
-    Kill,
-    Pause,
-    Slow,
-    Partition,
-    OneWayPartition,
-    PacketLoss,
-    EmptyDisk,
-    OldDisk,
-    /// An acceptor returns with an old disk, while every node that knows better is down.
-    UnwitnessedOldDisk,
-    /// One member of etcd serves from an old disk, and is then replaced.
-    OldCatalogMember,
-    /// The directory that is object storage becomes an empty mount point, and then returns.
-    LostMount,
-    /// A controller and the compute hosts cannot reach each other. All else is well.
-    CutFromHosts,
-    FullDisk,
-    FlippedBits,
-    DamagedObjects,
-    /// Bits flip on the disk of one member of etcd, which serves from it and is then replaced.
-    DamagedCatalog,
-    SkewedClock,
-    /// A node was drained, removed, and replaced by an empty one.
-    Retirement,
-    /// A node began to drain, and was resumed.
-    #[value(skip)]
-    Drain,
-    /// Every node was restarted in turn, on another release.
-    #[value(skip)]
-    RollingRestart,
-    /// Only separate machines have it.
-    #[value(skip)]
-    PowerLoss,
-    /// No timeline has a majority, but one acceptor and all other nodes are well.
-    NoMajority,
-    /// Every acceptor went down at once, with the object store or other nodes or alone.
-    Blackout,
-    /// The catalog is lost, and an earlier backup is accepted.
-    #[value(skip)]
-    OldCatalog,
-    /// Acceptors lose their disks for good, or seem to, and an operator steps in.
-    #[value(skip)]
-    LostDisks,
-    /// A node got SIGTERM, and SIGINT or SIGKILL if it was slow to drain. Only when asked for.
-    Termination,
-    /// Nothing happens and nothing is recorded, so nothing is excused. Only when asked for.
-    Calm,
-    /// Postgres and a page server crash, and no fault is recorded, so the check must fail. It is
-    /// caused only when it is asked for.
-    UnrecordedCrash,
-}
-
-/// Something ended that the nemesis had not killed.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Ending {
-    /// When it was noticed, which is soon after.
-    pub time: Time,
-    pub node: String,
-    pub what: Ended,
-    pub last_words: String,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Ended {
-    /// The node's process. It has no code if a signal ended it.
-    Node { code: Option<i32> },
-    /// The node gave up a running compute.
-    Compute,
-    /// The node gave up a compute that had not yet started.
-    Start,
 }
 
 /// Appends to a record. Each line is written at once, so a run that is killed can still be judged.

@@ -1,9 +1,12 @@
 //! Short histories that are wrong in one way each, beside their nearest right ones.
 
+mod excuses;
+
 use silt_base::Lsn;
 
 use super::Promise::{self, *};
 use super::chains::Chains;
+use super::judge;
 use crate::record::*;
 
 const MAIN: BranchId = 0;
@@ -89,7 +92,7 @@ impl Story {
     #[track_caller]
     fn breaks_under(self, faults: &[Fault], promises: &[Promise]) {
         let story = self.then(recovered());
-        assert_eq!(super::judge(&story.0, faults).broken(), promises);
+        assert_eq!(judge(&story.0, faults, &[]).broken(), promises);
     }
 }
 
@@ -271,7 +274,7 @@ fn a_long_record_must_hold_every_kind_of_operation() {
 
 #[test]
 fn a_record_must_end_in_recovery() {
-    assert_eq!(super::judge(&Story::new().0, &[]).broken(), [ServiceReturns]);
+    assert_eq!(judge(&Story::new().0, &[], &[]).broken(), [ServiceReturns]);
     let stuck = Operation::Recovery { doing: "serve".into(), problem: Some("timed out".into()) };
     Story::new().then(stuck).breaks(&[ServiceReturns]);
 }
@@ -297,35 +300,12 @@ fn the_head_is_always_kept() {
 }
 
 #[test]
-fn an_ending_needs_a_fault_that_explains_it() {
-    let is_excused = |what, last_words: &str, fault: Option<(FaultKind, &str)>| {
-        let (node, last_words) = ("host".to_owned(), last_words.to_owned());
-        let fault = fault.map(|(kind, node)| Fault { nodes: vec![node.into()], ..always(kind) });
-        let mut verdict = super::Verdict::default();
-        let endings = [Ending { time: STEP, node, what, last_words }];
-        super::endings::judge(&endings, fault.as_slice(), &mut verdict);
-        verdict.broken().is_empty()
-    };
-    let [flips, elsewhere] = ["host", "other"].map(|node| Some((FaultKind::FlippedBits, node)));
-    let [failed, signalled] = [Some(1), None].map(|code| Ended::Node { code });
-    assert!(is_excused(failed, "", flips));
-    assert!(!is_excused(failed, "", elsewhere));
-    assert!(!is_excused(failed, "", Some((FaultKind::Pause, "host"))));
-    assert!(!is_excused(signalled, "", flips));
-
-    assert!(is_excused(Ended::Compute, "no majority of acceptors", elsewhere));
-    assert!(!is_excused(Ended::Compute, "no majority of acceptors", None));
-    let damaged = "a page of its scratch fails its checksum";
-    assert!(is_excused(Ended::Compute, damaged, flips));
-    assert!(!is_excused(Ended::Compute, damaged, elsewhere));
-    for what in [Ended::Compute, Ended::Start] {
-        assert!(!is_excused(
-            what,
-            "LOG:  server process (PID 7) was terminated by signal 4",
-            flips
-        ));
-        assert!(!is_excused(what, "PANIC:  could not write to file", flips));
-    }
+fn a_write_that_was_reported_as_failed_must_not_show() {
+    let refused = || Story::new().third_write(Outcome::Refused);
+    refused().read(MAIN, ON_NEW, 2).breaks(&[]);
+    refused()
+        .read(MAIN, ON_NEW, 3)
+        .breaks_under(&[always(FaultKind::Kill)], &[FailuresHaveNoEffect]);
 }
 
 #[test]
@@ -342,37 +322,4 @@ fn a_controller_that_is_cut_from_hosts_stops_no_wake_for_long() {
     let refused = || Operation::Stay { problem: Some("no answer".into()) };
     Story::new().after(SECOND, refused()).breaks_under(&cut, &[]);
     Story::new().after(11 * SECOND, refused()).breaks_under(&cut, &[ServiceReturns]);
-}
-
-#[test]
-fn only_a_fault_lets_a_clean_stop_lose_unlogged_rows_and_nothing_excuses_stale_ones() {
-    let nap = |was_killed, rows, next_value| {
-        let before = Unlogged { rows: 5, sum: 5, next_value: 7 };
-        let after = Unlogged { rows, sum: rows, next_value };
-        Story::new().then(Operation::Nap(Nap { was_killed, before, after }))
-    };
-    let (fault, broken) = ([always(FaultKind::Slow)], [CleanStopsKeep]);
-    nap(false, 5, 8).breaks_under(&[], &[]);
-    nap(true, 0, 34).breaks_under(&[], &[]);
-    nap(false, 0, 34).breaks_under(&fault, &[]);
-    nap(false, 0, 34).breaks_under(&[], &broken);
-    nap(false, 5, 34).breaks_under(&[], &broken);
-    nap(true, 5, 8).breaks_under(&[], &broken);
-    nap(true, 4, 8).breaks_under(&fault, &broken);
-    nap(true, 0, 7).breaks_under(&fault, &broken);
-}
-
-#[test]
-fn only_a_fault_or_a_long_wait_lets_a_fork_lack_asynchronous_commits_and_then_only_the_newest() {
-    let fork =
-        |rows, last| Story::new().then(Operation::AsynchronousCommit { committed: 3, rows, last });
-    let fault = [always(FaultKind::Pause)];
-    fork(3, 3).breaks(&[]);
-    fork(2, 2).breaks(&[ForksHaveAsynchronousCommits]);
-    fork(2, 2).breaks_under(&fault, &[]);
-    fork(2, 3).breaks_under(&fault, &[ExactBranches]);
-    fork(4, 4).breaks_under(&fault, &[ExactBranches]);
-    let mut slow = fork(2, 2);
-    slow.0.last_mut().unwrap().span.end += SECOND;
-    slow.breaks(&[]);
 }
