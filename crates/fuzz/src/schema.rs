@@ -25,6 +25,15 @@ pub const PRIMARY_KEY: IndexSlot = IndexSlot {
     probes: 12,
 };
 
+/// Only the unlogged table has it. Its signatures lie where other pages have line pointers. The
+/// first column sets the same half of their bits, and the one bit of the second decides a probe.
+pub const DENSE_BLOOM: IndexSlot = IndexSlot {
+    name: "dense",
+    definitions: &["bloom ((id * 0), (h + 1)) with (length = 1024, col1 = 700, col2 = 1)"],
+    probe: "h + 1 = g + 1",
+    probes: 200,
+};
+
 /// The columns are those of `fuzz.rows` in `runner/template.sql`.
 pub const INDEX_SLOTS: &[IndexSlot] = &[
     IndexSlot {

@@ -2,6 +2,7 @@
 
 mod databases;
 mod dice;
+mod finale;
 mod history;
 mod model;
 mod sessions;
@@ -61,6 +62,7 @@ const ACTIONS: &[(u32, Action)] = &[
 ];
 
 pub struct Generator<'a, 'b> {
+    seed: u64,
     dice: Dice,
     runner: &'a mut Runner<'b>,
     branches: BTreeMap<String, Branch>,
@@ -80,6 +82,7 @@ impl<'a, 'b> Generator<'a, 'b> {
         let mut dice = Dice::new(seed);
         Self {
             ddl_percent: dice.pick(&[5, 25, 100]),
+            seed,
             dice,
             runner,
             branches: BTreeMap::from([("main".to_owned(), Branch::default())]),
@@ -91,7 +94,7 @@ impl<'a, 'b> Generator<'a, 'b> {
         }
     }
 
-    /// Runs about `steps` steps, and then checks every branch from a new compute.
+    /// Runs about `steps` steps and the finale, and then checks every branch from a new compute.
     pub async fn run(mut self, steps: u64, should_stop: &dyn Fn() -> bool) -> Result<()> {
         self.create_first_database().await?;
         // Each round leans to other actions: what one kind hides, another round shows.
@@ -116,6 +119,9 @@ impl<'a, 'b> Generator<'a, 'b> {
                 Action::Nodes => self.disturb_storage().await?,
             }
         }
+        // So that a seed has the same finale, however early its time runs out.
+        self.dice = Dice::new(!self.seed);
+        self.finale().await?;
         for branch in self.branches.keys().cloned().collect::<Vec<_>>() {
             self.branch = branch.clone();
             self.step(Step::Stop { branch }).await?;

@@ -7,6 +7,7 @@ use super::dice::Dice;
 use crate::schema::{IDS, INDEX_SLOTS, IndexSlot};
 
 const ROWS_MAX: u32 = 2500;
+pub const SALTS: u32 = 1_000_000;
 const COLUMNS: [&str; 11] = ["n", "a", "h", "b", "x", "y", "tags", "p", "r", "t", "big"];
 const DIGEST: &str = "count(*), sum(hashtextextended(whole::text, 0))";
 const TABLESPACES: [&str; 2] = ["inside", "pg_default"];
@@ -22,7 +23,7 @@ pub type Lane = Option<(u32, u32)>;
 
 fn rows(dice: &mut Dice, lane: Lane) -> Rows {
     let count = dice.size(ROWS_MAX);
-    let (first, salt) = (dice.below(IDS - count), dice.below(1_000_000));
+    let (first, salt) = (dice.below(IDS - count), dice.below(SALTS));
     let lane = lane.map(|(rest, divisor)| format!("id % {divisor} = {rest}"));
     let (and, only) =
         lane.map(|it| (format!(" and {it}"), format!(" where {it}"))).unwrap_or_default();
@@ -32,7 +33,7 @@ fn rows(dice: &mut Dice, lane: Lane) -> Rows {
     }
 }
 
-fn insert(table: &str, source: &str) -> String {
+pub fn insert(table: &str, source: &str) -> String {
     format!("insert into {table} (id, {}) {source}", COLUMNS.join(", "))
 }
 
@@ -152,6 +153,10 @@ pub fn create_table(dice: &mut Dice, table: &str, kind: &str) -> String {
 
 pub fn replace_index(dice: &mut Dice, table: &str, how: &str) -> [String; 2] {
     let slot = &INDEX_SLOTS[dice.index(INDEX_SLOTS.len())];
+    fill_slot(dice, table, slot, how)
+}
+
+pub fn fill_slot(dice: &mut Dice, table: &str, slot: &IndexSlot, how: &str) -> [String; 2] {
     let (name, definition) = (slot.name, dice.pick(slot.definitions));
     [
         format!("drop index {how}if exists {table}_{name}"),
@@ -213,7 +218,7 @@ pub fn alter(dice: &mut Dice, table: &str, kind: &str) -> String {
             dice.pick(&["extended", "external", "main"]),
             dice.pick(&["pglz", "default"])
         ),
-        _ => format!("cluster {table} using {table}_pkey"),
+        _ => cluster(table),
     }
 }
 
@@ -242,8 +247,12 @@ pub fn rewrite(dice: &mut Dice, table: &str) -> String {
     match dice.below(3) {
         0 => format!("vacuum full {table}"),
         1 => format!("reindex table {table}"),
-        _ => format!("cluster {table} using {table}_pkey"),
+        _ => cluster(table),
     }
+}
+
+pub fn cluster(table: &str) -> String {
+    format!("cluster {table} using {table}_pkey")
 }
 
 pub fn vacuum(dice: &mut Dice, table: &str, may_truncate: bool) -> String {

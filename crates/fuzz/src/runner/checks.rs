@@ -4,7 +4,7 @@ use silt_base::{Context, Error, Result};
 
 use super::connection::Answer;
 use super::pair::{Pair, Session};
-use crate::schema::{CONTROL_DATABASE, INDEX_SLOTS, PRIMARY_KEY};
+use crate::schema::{CONTROL_DATABASE, DENSE_BLOOM, INDEX_SLOTS, PRIMARY_KEY};
 use crate::tally::Tally;
 
 /// The databases that a script has made.
@@ -161,7 +161,8 @@ impl Checker<'_> {
 
     async fn index(&mut self, index: &str, method: &str) -> Result<()> {
         let (table, name) = index.split_once('_').unwrap_or_default();
-        let slot = INDEX_SLOTS.iter().chain([&PRIMARY_KEY]).find(|slot| slot.name == name);
+        let slot =
+            INDEX_SLOTS.iter().chain([&PRIMARY_KEY, &DENSE_BLOOM]).find(|slot| slot.name == name);
         if let Some(slot) = slot {
             let probe = format!(
                 "select count(*), sum(hashint4extended(id::int, g)) \
