@@ -23,7 +23,7 @@ broke() { says "^BROKEN  $1"; }
 
 is_caught() {
   case $bug in
-    acknowledge-on-send) strike blackout && broke 'promise 1,' ;;
+    acknowledge-on-send) SILT_PLANTED_BUG=$bug check --length 0s --disasters late-commit && broke 'promise 1,' ;;
     deposed-writer-acknowledges) strike kill && broke 'promise 2,' ;;
     pages-come-from-the-newest-position) strike kill && broke 'promise 3,' ;;
     fork-ignores-its-position) strike kill && broke 'promise 4,' ;;

@@ -13,6 +13,7 @@ const VALUE_WITHIN_BYTES: usize = 24;
 /// Less than the two attempts that a read makes before it gives up on a member.
 const RACING_READ_PATIENCE: Duration = Duration::from_millis(5500);
 const SLOW_MEMBER_DELAY: Duration = Duration::from_millis(600);
+const ETCDS_TIMEOUT: &str = "etcdserver: request timed out";
 
 async fn open(members: &[Etcd]) -> Catalog {
     let endpoints = members.iter().map(|member| member.url().to_owned()).collect();
@@ -93,6 +94,18 @@ async fn slow_relay(member: &Etcd) -> String {
             to_server.write_all(&bytes).await?;
         }
         std::io::Result::Ok(())
+    });
+    url
+}
+
+/// A URL at which the first connection to `member` breaks, and the second is served.
+async fn stumbling_relay(member: &Etcd) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let mut server = TcpStream::connect(member.url().trim_start_matches("http://")).await.unwrap();
+    tokio::spawn(async move {
+        drop(listener.accept().await?);
+        tokio::io::copy_bidirectional(&mut listener.accept().await?.0, &mut server).await
     });
     url
 }
@@ -249,4 +262,31 @@ async fn a_commit_does_not_wait_out_its_timeout_when_its_member_or_the_leader_fr
         send_signal(members[frozen].pid(), Signal::CONT);
         until_all_serve(&members).await;
     }
+}
+
+/// The client's clock stands still, since an election can take any time.
+#[tokio::test]
+async fn a_reads_last_attempt_outlasts_a_change_of_leader() {
+    let mut members = start().await;
+    let read_through_an_election = async || {
+        until_all_serve(&members).await;
+        members.sort_by_cached_key(|it| it.control(&["endpoint", "status"]).contains("true"));
+        let [follower, _, leader] = &members;
+        let endpoints = vec![stumbling_relay(follower).await];
+        let options = EtcdOptions { endpoints, namespace: String::new(), tls: None };
+        let catalog = Catalog::etcd(options).await.unwrap();
+
+        tokio::time::pause();
+        // A paused clock does not advance while a blocking task runs.
+        let (_hold, held) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || held.recv());
+        send_signal(leader.pid(), Signal::STOP);
+        let answer = catalog.get("row").await;
+        send_signal(leader.pid(), Signal::CONT);
+        tokio::time::resume();
+        // Then etcd has given up on the read before it had a leader, which shows nothing.
+        let is_too_late = answer.as_ref().is_err_and(|it| it.to_string().contains(ETCDS_TIMEOUT));
+        (!is_too_late).then_some(answer)
+    };
+    assert_eq!(eventually("an election ends in time", read_through_an_election).await, Ok(None));
 }

@@ -129,7 +129,7 @@ async fn local(
                 _ => {}
             }
             workload.resume_writing();
-            let befallen = nemesis::befall(&cluster, disaster, &recorder).await;
+            let befallen = nemesis::befall(&cluster, disaster, &mut workload, &recorder).await;
             workload.finish().await;
             befallen?;
         }

@@ -15,6 +15,7 @@ use super::network::{Barrier, Cut};
 use super::node::{Kind, Node};
 use super::{etcd, operator};
 use crate::record::{Fault, FaultKind, Recorder, Span, now};
+use crate::workload::Workload;
 
 /// Long enough for commits on several branches, and for acceptors to catch up with each other.
 const STAGE: Duration = Duration::from_secs(6);
@@ -27,6 +28,8 @@ const EDITION_FLAG: &str = "--lost-catalog-edition ";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Disaster {
+    /// Every acceptor is killed, a client then commits, and its host is killed before they return
+    LateCommit,
     /// Each controller is cut from the hosts for long: both ways, one way, and from one host
     LongCuts,
     /// One acceptor's machine restarts, and another's disk is lost before it is back
@@ -41,12 +44,18 @@ pub enum Disaster {
     StalledSurvivor,
 }
 
-pub async fn befall(cluster: &Cluster, disaster: Disaster, recorder: &Recorder) -> Result<()> {
+pub async fn befall(
+    cluster: &Cluster,
+    disaster: Disaster,
+    workload: &mut Workload,
+    recorder: &Recorder,
+) -> Result<()> {
     if !cluster.is_isolated && matches!(disaster, Disaster::LongCuts | Disaster::HastyRescue) {
         return Err(Error::invalid(format_args!("{disaster:?} needs root and nftables")));
     }
     let start = now();
     let (kind, nodes) = match disaster {
+        Disaster::LateCommit => return black_out_a_commit(cluster, workload, recorder).await,
         Disaster::LongCuts => return cut_for_long(cluster, recorder).await,
         Disaster::RebootBesideLostDisk => (FaultKind::LostDisks, reboot(cluster).await?),
         Disaster::OldCatalog => (FaultKind::OldCatalog, lose_the_catalog(cluster).await?),
@@ -57,6 +66,23 @@ pub async fn befall(cluster: &Cluster, disaster: Disaster, recorder: &Recorder) 
     let nodes = nodes.iter().map(|node| node.name.clone()).collect();
     recorder.append(&Fault { span: Span::since(start), kind, nodes });
     Ok(())
+}
+
+/// Each step waits for the one before, so no load can keep the commit from meeting the blackout.
+async fn black_out_a_commit(
+    cluster: &Cluster,
+    workload: &mut Workload,
+    recorder: &Recorder,
+) -> Result<()> {
+    let commit = workload.ready_a_commit().await?;
+    join_all(cluster.of(Kind::Acceptor).map(Node::kill)).await;
+    let start = now();
+    commit.await;
+    let victims = Vec::from_iter(cluster.of(Kind::Acceptor).chain(cluster.of(Kind::Compute)));
+    join_all(victims.iter().map(|node| node.kill())).await;
+    let nodes = victims.iter().map(|node| node.name.clone()).collect();
+    recorder.append(&Fault { span: Span::since(start), kind: FaultKind::Blackout, nodes });
+    victims.into_iter().try_for_each(Node::start)
 }
 
 async fn cut_for_long(cluster: &Cluster, recorder: &Recorder) -> Result<()> {

@@ -21,7 +21,7 @@ mod writers;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use rand::SeedableRng;
@@ -30,8 +30,9 @@ use silt_base::Result;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use self::lane_writer::LaneWriter;
 pub use self::migrations::Bulk;
-use self::world::{Shape, World};
+use self::world::{SET_UP_PATIENCE, Shape, World};
 use crate::record::{LANES, MIGRATING_LANE, Operation, now};
 
 /// The first is busy, larger than its compute's buffers, and forgets its past almost at once.
@@ -138,6 +139,19 @@ impl Workload {
             }
         }
         Ok(())
+    }
+
+    /// Opens a session on a first branch. It commits there once the result is awaited.
+    pub async fn ready_a_commit(&mut self) -> Result<impl Future<Output = ()>> {
+        let mut client = self.client(SMALLEST_TENANT);
+        let deadline = Instant::now() + SET_UP_PATIENCE;
+        let mut writer = loop {
+            match LaneWriter::open(&client.world, &client.tenant().main, MIGRATING_LANE).await {
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_FOR).await,
+                opened => break opened?,
+            }
+        };
+        Ok(async move { drop(writer.commit(&client.world, &mut client.random).await) })
     }
 
     fn client(&mut self, tenant: usize) -> Client {

@@ -21,7 +21,7 @@ use crate::record::*;
 
 /// After this long a client gives up on a request, whose outcome is then unknown.
 pub const PATIENCE: Duration = Duration::from_secs(15);
-const SET_UP_PATIENCE: Duration = Duration::from_secs(120);
+pub const SET_UP_PATIENCE: Duration = Duration::from_secs(120);
 const DEFAULT_TABLESPACE: &str = "1663/";
 const LANDMARKS_MAX: usize = 100_000;
 
