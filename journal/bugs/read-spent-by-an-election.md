@@ -19,4 +19,5 @@ client's clock until both other members serve, and excuses no timeout.
 | without the change to reads | 1 of 240 |
 | with both | 0 of 480 |
 
-No test forces the fault: the leader must freeze between committing and telling one follower.
+That test meets the fault only if the leader freezes between committing and telling one follower. `a_reads_last_attempt_outlasts_a_change_of_leader`
+[forces it](../checks-that-can-fail.md#two-checks-that-missed-by-chance).
