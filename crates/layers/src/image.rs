@@ -169,7 +169,7 @@ async fn publish(
     match Home::Image(id).put_manifest(objects, ManifestName::default(), &manifest).await {
         // The manifest that was there first may be this one, put by a request that was retried.
         Err(error) if error.kind() == ErrorKind::Conflict => {
-            match image_manifest(objects, id).await?.encode() == manifest.encode() {
+            match image_manifest(objects, id).await?.is_same_as(&manifest) {
                 true => Ok(()),
                 false => Err(Error::conflict(format_args!("image {id} already exists"))),
             }

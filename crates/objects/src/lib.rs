@@ -38,6 +38,7 @@ mod identity;
 mod listing_order;
 pub mod newest_first;
 mod refused_writes;
+pub mod seal;
 mod staging_files;
 #[cfg(test)]
 mod tests;

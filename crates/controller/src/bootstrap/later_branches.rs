@@ -61,7 +61,7 @@ impl CatalogRestore {
             return Ok(None);
         }
         let object = async { self.objects.get(&path).await?.bytes().await }.await.map_err(classify);
-        match object.and_then(|object| members_object::branch_record(&object)) {
+        match object.and_then(|object| members_object::branch_record(&path, &object)) {
             // One object must not keep all tenants waiting.
             Err(error) if matches!(error.kind(), ErrorKind::Damaged | ErrorKind::NotFound) => {
                 tracing::error!(%path, %error, "cannot recover a later branch");

@@ -11,10 +11,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
-use silt_base::{Error, ErrorKind, Generation, Membership, Result, planted};
+use silt_base::{Context, Error, ErrorKind, Generation, Membership, Result, planted};
 use silt_consensus::old_catalog::{Finding, recover};
 use silt_consensus::quorum;
 use silt_log_client::{Acceptors, Census, Log};
@@ -80,8 +81,8 @@ impl WalSearch {
     ) -> Result<()> {
         let Some(members) = &timeline.membership else { return Ok(()) };
         let record = Box::pin(BranchRecord::read(&self.rows, timeline, branch)).await?;
-        let object = members_object::encode(members, record.as_ref());
-        self.create(&first_members_path(timeline.tenant.id, timeline.id), object).await.map(drop)
+        let path = first_members_path(timeline.tenant.id, timeline.id);
+        self.create(&path, members_object::encode(&path, members, record.as_ref())).await.map(drop)
     }
 
     /// The membership that ends the change `joint`: `proposed`, unless another got its generation first.
@@ -101,13 +102,14 @@ impl WalSearch {
         }
         let prefix = later_members_prefix(timeline.tenant, timeline.id);
         let path = prefix.join(proposed.generation.0.to_string());
-        let object = members_object::encode(proposed, None);
+        let object = members_object::encode(&path, proposed, None);
         if planted::is_on("catalog-alone-ends-a-change") || self.create(&path, object).await? {
             return Ok(proposed.clone());
         }
         let unreadable = || Error::unavailable(format_args!("{path} exists, but cannot be read"));
         let chosen = self.read(&path).await?.ok_or_else(unreadable)?;
-        // The object has no checksum, and any other list would be a quorum that lacks the WAL.
+        let chosen = members_object::ending(&path, &chosen).context(&path)?;
+        // Any other list would be a quorum that lacks the WAL.
         let is_ending = (chosen.generation, &chosen.successors) == (proposed.generation, &None)
             && (chosen.members == joint.members
                 || joint.successors.as_ref() == Some(&chosen.members));
@@ -140,8 +142,11 @@ impl WalSearch {
             return Ok(());
         }
         let mut known = row.membership.clone().unwrap_or(Membership::UNKNOWN);
-        if known == Membership::UNKNOWN {
-            known = self.first_members(timeline).await?.unwrap_or(known);
+        let mut is_announced = false;
+        if known == Membership::UNKNOWN
+            && let Some(first) = self.first_members(timeline).await?
+        {
+            (known, is_announced) = (first, true);
         }
         let unknown_acceptor = match known == Membership::UNKNOWN {
             true => self.acceptor_names.not_joined(&self.nodes).await?.pop(),
@@ -176,6 +181,7 @@ impl WalSearch {
             Finding::Unheard if census.silent.len() + census.displaced.len() > 0 => {
                 "an acceptor that may have it is silent"
             }
+            Finding::Unheard if is_announced => "the object of its first members is damaged",
             Finding::Unheard => match unknown_acceptor {
                 Some(node) => &format!(
                     "the object acceptor-names/{node} names an acceptor that has not joined"
@@ -210,8 +216,13 @@ impl WalSearch {
         Ok(promptly(objects.try_next()).await?.is_some())
     }
 
+    /// A damaged object gives [`Membership::UNKNOWN`]: there was a writer, and acceptors know more.
     pub async fn first_members(&self, timeline: TimelineRef) -> Result<Option<Membership>> {
-        self.read(&first_members_path(timeline.tenant, timeline.id)).await
+        let path = first_members_path(timeline.tenant, timeline.id);
+        let Some(object) = self.read(&path).await? else { return Ok(None) };
+        let first = members_object::first_members(&path, &object)
+            .inspect_err(|error| tracing::warn!(%path, %error, "cannot read first members"));
+        Ok(Some(first.unwrap_or(Membership::UNKNOWN)))
     }
 
     /// Returns false if the object was there already. Either way, it is durable.
@@ -227,13 +238,11 @@ impl WalSearch {
         })
     }
 
-    async fn read(&self, path: &Path) -> Result<Option<Membership>> {
-        let object = match promptly(async { self.objects.get(path).await?.bytes().await }).await {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            object => object?,
-        };
-        let damaged = || Error::damaged(format_args!("{path} is damaged, or of an unknown format"));
-        members_object::membership(&object).map(Some).ok_or_else(damaged)
+    async fn read(&self, path: &Path) -> Result<Option<Bytes>> {
+        match promptly(async { self.objects.get(path).await?.bytes().await }).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            object => object.map(Some),
+        }
     }
 
     /// Does nothing unless the row is still as `before`, and is not written off.

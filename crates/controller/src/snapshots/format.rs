@@ -6,35 +6,40 @@
 //! | 4 | format version |
 //! | 4 | CRC-32C of the rest |
 //! | the rest | a zstd frame of rows, each a key and a value with four bytes of length before either |
+//! | 12 | a skippable zstd frame with the [`seal`] of those rows, which Silt 0.2 does not write |
 
 use std::io::Write;
 
 use bytes::{Buf, Bytes};
+use object_store::path::Path;
 use silt_base::{Error, Result, checksum};
 use silt_catalog::Entry;
+use silt_objects::seal;
 
 const MAGIC: &[u8; 8] = b"SILT-CAT";
 const VERSION: u32 = 1;
 const HEADER_BYTES: usize = 16;
+/// The magic number of a skippable frame, and the length of its contents.
+const SEAL_FRAME: [u8; 8] = [0x50, 0x2A, 0x4D, 0x18, seal::BYTES as u8, 0, 0, 0];
 /// The fastest: most of a row is random ids, which no level shrinks.
 const ZSTD_LEVEL: i32 = 1;
 
 /// Compresses as it goes, so it is for a thread that may block.
-pub fn encode(rows: impl Iterator<Item = Entry>) -> Result<Vec<u8>> {
-    let mut frame = zstd::Encoder::new(vec![0; HEADER_BYTES], ZSTD_LEVEL)?;
+pub fn encode(path: &Path, rows: impl Iterator<Item = Entry>) -> Result<Vec<u8>> {
+    let mut frame = zstd::Encoder::new(Vec::new(), ZSTD_LEVEL)?;
     for Entry { key, value, .. } in rows {
         for field in [key.as_bytes(), &value] {
             frame.write_all(&u32::try_from(field.len()).map_err(Error::internal)?.to_le_bytes())?;
             frame.write_all(field)?;
         }
     }
-    let mut object = frame.finish()?;
-    let (header, body) = object.split_at_mut(HEADER_BYTES);
-    header.copy_from_slice(&header_of(body));
-    Ok(object)
+    let mut body = frame.finish()?;
+    body.extend(SEAL_FRAME);
+    let body = seal::append(path, body);
+    Ok([header_of(&body), body].concat())
 }
 
-pub fn decode(object: &[u8]) -> Result<Vec<(String, Bytes)>> {
+pub fn decode(path: &Path, object: &[u8]) -> Result<Vec<(String, Bytes)>> {
     let version = object.strip_prefix(MAGIC).and_then(<[u8]>::first_chunk).copied();
     if let Some(version) = version.map(u32::from_le_bytes).filter(|&version| version != VERSION) {
         return Err(Error::damaged(format_args!(
@@ -44,6 +49,9 @@ pub fn decode(object: &[u8]) -> Result<Vec<(String, Bytes)>> {
     let body = object.split_at_checked(HEADER_BYTES);
     let body = body.filter(|(header, body)| **header == header_of(body));
     let (_, body) = body.ok_or_else(|| Error::damaged("it is damaged: its checksum is wrong"))?;
+    if body[..body.len().saturating_sub(seal::BYTES)].ends_with(&SEAL_FRAME) {
+        seal::strip(path, body)?;
+    }
     let rows = zstd::decode_all(body).ok().and_then(|rows| split_rows(rows.into()));
     rows.ok_or_else(|| Error::damaged("it is damaged: its rows cannot be read"))
 }

@@ -98,7 +98,8 @@ async fn fetch(objects: &Objects, name: Option<&str>) -> Result<(Snapshot, Vec<(
         None => Error::not_found("the object storage holds no snapshot of the catalog"),
     })?;
     let object = objects.get(&snapshot.path()).await.map_err(classify)?;
-    let contents = format::decode(&object.bytes().await.map_err(classify)?).map_err(|error| {
+    let object = object.bytes().await.map_err(classify)?;
+    let contents = format::decode(&snapshot.path(), &object).map_err(|error| {
         let next = stored.next().map(|older| format!(". The one before is --snapshot {older}"));
         Error::damaged(format_args!("{error}{}", next.unwrap_or_default()))
     });

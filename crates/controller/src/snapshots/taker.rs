@@ -90,7 +90,7 @@ impl SnapshotTaker {
         let lost_edition = self.rows.get(&Key::all()).await?.map_or(0, |LostEdition(lost)| lost);
         let snapshot =
             Snapshot { edition, seconds: now.since(Timestamp(0)).as_secs(), lost_edition };
-        let object = self.read_catalog().await?;
+        let object = self.read_catalog(snapshot).await?;
         // The catalog may have been emptied, or put back from a copy, under this controller.
         self.bootstrap.rollback_guard.check_current().await?;
         let bytes = object.len();
@@ -108,10 +108,10 @@ impl SnapshotTaker {
         *covered = Some(covered.map_or(until, |before| before.min(Timestamp::now()).max(until)));
     }
 
-    async fn read_catalog(&self) -> Result<Vec<u8>> {
+    async fn read_catalog(&self, snapshot: Snapshot) -> Result<Vec<u8>> {
         let (sender, mut pages) = mpsc::channel(1);
         let encode = tokio::task::spawn_blocking(move || {
-            format::encode(std::iter::from_fn(|| pages.blocking_recv()).flatten())
+            format::encode(&snapshot.path(), std::iter::from_fn(|| pages.blocking_recv()).flatten())
         });
         self.rows.raw().snapshot(sender).await?;
         encode.await.map_err(Error::internal)?

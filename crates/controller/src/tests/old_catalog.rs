@@ -218,6 +218,37 @@ async fn a_flipped_bit_in_a_stored_ending_gives_a_timeline_no_other_members() {
     }
 }
 
+#[tokio::test]
+async fn damaged_first_members_outrank_no_later_ones_and_still_show_a_writer() {
+    let objects: Objects = Arc::new(InMemory::new());
+    let fixture = Fixture::with_objects(objects.clone()).await;
+    let members = vec![Member { node: name("a"), incarnation: Incarnation(1) }];
+    let first = Membership { generation: Generation(1), members, successors: None };
+    let main = Timeline { membership: Some(first.clone()), ..fixture.main.clone() };
+    let search = &fixture.controller.history.search;
+    search.announce_writer(&main, true).await.unwrap();
+    let read = async |timeline: &Timeline, object: Vec<u8>| {
+        let path = first_members_path(timeline.tenant.id, timeline.id);
+        objects.put(&path, object.into()).await.unwrap();
+        search.first_members(timeline.reference()).await
+    };
+
+    let intact = objects.get(&first_members_path(main.tenant.id, main.id)).await.unwrap();
+    let intact = intact.bytes().await.unwrap().to_vec();
+    assert_eq!(read(&main, intact.clone()).await, Ok(Some(first.clone())));
+    assert_eq!(read(&main.child(START), intact.clone()).await, Ok(Some(Membership::UNKNOWN)));
+    for bit in 0..intact.len() * 8 {
+        let mut damaged = intact.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(read(&main, damaged).await, Ok(Some(Membership::UNKNOWN)), "bit {bit}");
+    }
+
+    let mut unsealed = postcard::to_extend(&first, vec![1]).unwrap();
+    assert!(intact.starts_with(&unsealed), "Silt 0.2 cannot read it");
+    unsealed[1] ^= 64;
+    assert_eq!(read(&main, unsealed).await, Ok(Some(first)));
+}
+
 /// A damaged member of etcd may apply a commit that the others refuse, and then show it.
 #[tokio::test]
 async fn a_move_that_the_catalog_never_had_leaves_no_ending() {

@@ -218,6 +218,17 @@ async fn a_damaged_snapshot_is_named_with_the_one_before_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn an_older_snapshot_does_not_pass_under_the_name_of_a_newer() {
+    let (backed, (catalog, _dir)) = (Backed::new().await, empty_catalog());
+    backed.change_and_take().await;
+    let objects = &backed.objects;
+    let paths = silt_objects::list(objects, &"catalog-snapshots".into()).await.unwrap();
+    let older = objects.get(&paths[1]).await.unwrap().bytes().await.unwrap();
+    objects.put(&paths[0], older.into()).await.unwrap();
+    assert_eq!(kind(restore(&catalog, objects, None, true).await), Some(ErrorKind::Damaged));
+}
+
+#[tokio::test]
 async fn an_idle_catalog_is_not_copied_again_and_a_busy_one_leaves_a_bounded_set() {
     let backed = Backed::new().await;
     let stored = async || list(&backed.objects).await.unwrap();

@@ -1,12 +1,16 @@
 //! A manifest: all that is needed to open a timeline's shard, or an image.
+//!
+//! Its fields are followed by a [`seal`], which Silt 0.2 passes over and does not write.
 
 use std::collections::BTreeMap;
 use std::fmt;
 
+use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use silt_base::{Generation, Key, KeyRange, KeySet, Lsn, Result, Retention, Shard};
+use silt_base::{Error, Generation, Key, KeyRange, KeySet, Lsn, Result, Retention, Shard};
+use silt_objects::seal;
 
-use super::{Extent, deserialize, encode_sealed, unseal};
+use super::{Extent, deserialize, serialize, unseal, with_checksum, with_version};
 
 /// Version 1 had one survey for all keys, and ended there.
 const VERSION: u8 = 2;
@@ -84,14 +88,23 @@ pub struct Survey {
 }
 
 impl Manifest {
-    pub fn encode(&self) -> Vec<u8> {
-        encode_sealed(VERSION, self)
+    pub fn encode(&self, place: &Path) -> Vec<u8> {
+        with_checksum(with_version(VERSION, &seal::append(place, serialize(self))))
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        serialize(self) == serialize(other)
+    }
+
+    pub fn decode(place: &Path, bytes: &[u8]) -> Result<Self> {
         let (version, serialized) = unseal(VERSION, bytes)?;
         if version == VERSION {
-            return deserialize(&serialized);
+            let (manifest, rest) =
+                postcard::take_from_bytes(&serialized).map_err(Error::damaged)?;
+            if !rest.is_empty() {
+                seal::strip(place, &serialized)?;
+            }
+            return Ok(manifest);
         }
         let (start, position, runs, kept, survey) = deserialize(&serialized)?;
         let surveys = Surveys::from([(Key::MAX, survey)]);
@@ -143,20 +156,29 @@ mod tests {
     use silt_base::checksum;
 
     use super::*;
+    use crate::format::{decode_sealed, encode_sealed};
+
+    #[test]
+    fn a_release_that_knows_no_places_reads_ours_and_we_read_its() {
+        let (ours, place) = (Manifest { position: Lsn(77), ..Manifest::default() }, &"a".into());
+        assert!(ours.is_same_as(&decode_sealed(VERSION, &ours.encode(place)).unwrap()));
+        assert!(ours.is_same_as(&Manifest::decode(place, &encode_sealed(VERSION, &ours)).unwrap()));
+    }
 
     #[test]
     fn damage_and_unknown_versions_are_refused() {
-        let encoded = Manifest { position: Lsn(77), ..Manifest::default() }.encode();
-        assert_eq!(Manifest::decode(&encoded).unwrap().position, Lsn(77));
+        let place = &Path::from("a");
+        let encoded = Manifest { position: Lsn(77), ..Manifest::default() }.encode(place);
+        assert_eq!(Manifest::decode(place, &encoded).unwrap().position, Lsn(77));
         for index in 0..encoded.len() {
             let mut damaged = encoded.clone();
             damaged[index] ^= 1;
-            assert!(Manifest::decode(&damaged).is_err());
-            assert!(Manifest::decode(&encoded[..index]).is_err());
+            assert!(Manifest::decode(place, &damaged).is_err());
+            assert!(Manifest::decode(place, &encoded[..index]).is_err());
         }
         let mut future = encoded[..encoded.len() - 4].to_vec();
         future[0] = 3;
         future.extend(checksum(&future).to_le_bytes());
-        assert!(Manifest::decode(&future).unwrap_err().to_string().contains("format 3"));
+        assert!(Manifest::decode(place, &future).unwrap_err().to_string().contains("format 3"));
     }
 }

@@ -61,7 +61,11 @@ fn serialize(value: &impl Serialize) -> Vec<u8> {
 }
 
 fn encode_versioned(version: u8, value: &impl Serialize) -> Vec<u8> {
-    [&[version], compress(&serialize(value)).as_slice()].concat()
+    with_version(version, &serialize(value))
+}
+
+fn with_version(version: u8, serialized: &[u8]) -> Vec<u8> {
+    [&[version], compress(serialized).as_slice()].concat()
 }
 
 /// The version, which is at most `newest`, and the serialized value.
@@ -79,7 +83,10 @@ fn decode_versioned(newest: u8, bytes: &[u8]) -> Result<(u8, Vec<u8>)> {
 
 /// A whole file or object: a version, `value`, and a checksum of both.
 pub fn encode_sealed(version: u8, value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = encode_versioned(version, value);
+    with_checksum(encode_versioned(version, value))
+}
+
+fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.extend(checksum(&bytes).to_le_bytes());
     bytes
 }

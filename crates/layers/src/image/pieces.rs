@@ -35,14 +35,15 @@ impl ImageWriter {
 impl ImagePiece {
     /// Makes this the piece `number`, unless there is one. That must hold the same keys and values.
     pub async fn record(self, number: u32) -> Result<()> {
-        let encoded = manifest_of(self.layers.clone(), Lsn::ZERO).encode();
-        let (path, payload) = (piece_path(self.id, number), encoded.clone().into());
+        let manifest = manifest_of(self.layers.clone(), Lsn::ZERO);
+        let path = piece_path(self.id, number);
+        let payload = manifest.encode(&path).into();
         let put = self.objects.put_opts(&path, payload, PutMode::Create.into()).await;
         match put.map_err(classify) {
             Err(error) if error.kind() == ErrorKind::Conflict => {
                 // The first may be this one, put by a request that was retried.
                 let first = read_piece(&self.objects, self.id, number).await?;
-                if first.encode() == encoded { Ok(()) } else { self.discard().await }
+                if first.is_same_as(&manifest) { Ok(()) } else { self.discard().await }
             }
             outcome => outcome.map(drop),
         }
@@ -82,12 +83,13 @@ pub async fn join_pieces(objects: &Objects, id: ImageId, count: u32, position: L
 }
 
 async fn read_piece(objects: &Objects, id: ImageId, number: u32) -> Result<Manifest> {
-    let read = async { objects.get(&piece_path(id, number)).await?.bytes().await };
+    let path = piece_path(id, number);
+    let read = async { objects.get(&path).await?.bytes().await };
     match read.await.map_err(classify) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             Err(Error::invalid(format_args!("piece {number} has not arrived")))
         }
-        bytes => Manifest::decode(&bytes?),
+        bytes => Manifest::decode(&path, &bytes?),
     }
 }
 

@@ -123,7 +123,7 @@ impl Home {
         name: ManifestName,
         manifest: &Manifest,
     ) -> Result<()> {
-        let (path, payload) = (self.manifest_path(name), manifest.encode().into());
+        let (path, payload) = (self.manifest_path(name), manifest.encode(&self.manifests()).into());
         objects.put_opts(&path, payload, PutMode::Create.into()).await.map_err(classify)?;
         Ok(())
     }
@@ -131,7 +131,12 @@ impl Home {
     pub async fn manifest(self, objects: &Objects, name: ManifestName) -> Result<Manifest> {
         let path = self.manifest_path(name);
         let bytes = objects.get(&path).await.map_err(classify)?.bytes().await.map_err(classify)?;
-        decode_manifest(&path, &bytes)
+        self.decode_manifest(&path, &bytes)
+    }
+
+    /// A manifest's place is its folder. Under any name there, it is true up to its own position.
+    fn decode_manifest(self, path: &Path, bytes: &[u8]) -> Result<Manifest> {
+        Manifest::decode(&self.manifests(), bytes).context(format_args!("read {path}"))
     }
 
     /// The newest manifest, unless there is none or it is the one called `known`.
@@ -151,7 +156,7 @@ impl Home {
             let newest = paths.iter().filter_map(ManifestName::parse).max();
             let Some(name) = newest.filter(|_| newest != known) else { return Ok(None) };
             let manifest = match read.filter(|(path, _)| *path == self.manifest_path(name)) {
-                Some((path, bytes)) => bytes.and_then(|bytes| decode_manifest(&path, &bytes)),
+                Some((path, bytes)) => bytes.and_then(|bytes| self.decode_manifest(&path, &bytes)),
                 None => self.manifest(objects, name).await,
             };
             match manifest {
@@ -303,10 +308,6 @@ pub async fn overflow_of(objects: &Objects, tenant: TenantId) -> Result<Vec<(Tim
     };
     let paths = list(objects, &silt_objects::tenant_prefix(tenant)).await?;
     Ok(paths.into_iter().filter_map(identify).collect())
-}
-
-fn decode_manifest(path: &Path, bytes: &[u8]) -> Result<Manifest> {
-    Manifest::decode(bytes).context(format_args!("read {path}"))
 }
 
 fn split_name(path: &Path) -> Option<(OwnerEpoch, &str)> {

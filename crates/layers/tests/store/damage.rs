@@ -101,6 +101,26 @@ async fn a_damaged_object_is_a_clear_error_and_scrub_names_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn another_timeline_s_manifest_is_damage_though_it_lists_no_layer() {
+    let world = World::new().await;
+    let node = world.node();
+    let (written, empty) = (node.root(name(1)).await, node.root(name(2)).await);
+    write_pages(&written, 0..50, 0).await;
+    append(&empty, []).await;
+    let mut paths = Vec::new();
+    for timeline in [&written, &empty] {
+        node.own(timeline).await.upload().await.unwrap();
+        let folder = format!("{}/{}/manifests", timeline.name().timeline, timeline.name().shard);
+        paths.push(world.list(&folder).await.remove(0).location);
+    }
+    let stray = world.objects.get(&paths[1]).await.unwrap().bytes().await.unwrap();
+    world.objects.put(&paths[0], stray.into()).await.unwrap();
+
+    let problems = scrub_timeline(&world.objects, name(1)).await.unwrap().problems;
+    assert!(matches!(&problems[..], [only] if only.contains(paths[0].as_ref())), "{problems:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_missing_layer_is_damage_even_to_the_estimate_of_a_cleanup() {
     let world = World::new().await;
     let node = world.node_with(0, without_caches);

@@ -19,9 +19,11 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use silt_base::{Context, Error, ErrorKind, Lsn, Result, Retention, checksum};
+use silt_base::{Context, Error, ErrorKind, Lsn, Result, Retention};
 use silt_consensus::dates::{Date, WallTime};
-use silt_objects::{Objects, classify, delete_all, make_durable, newest_first, timeline_prefix};
+use silt_objects::{
+    Objects, classify, delete_all, make_durable, newest_first, seal, timeline_prefix,
+};
 use tokio::time::Instant;
 
 use crate::Log;
@@ -140,7 +142,7 @@ fn summary_in(path: &Path) -> Option<Date> {
 fn header(path: &Path, body: &[u8]) -> Vec<u8> {
     let mut header = MAGIC.to_vec();
     header.put_u32_le(VERSION);
-    header.put_u32_le(checksum(&[path.as_ref().as_bytes(), body].concat()));
+    header.extend(seal::of(path, body));
     header
 }
 

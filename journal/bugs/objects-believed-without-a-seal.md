@@ -1,0 +1,33 @@
+# Damaged or misplaced objects were believed
+
+**Found by** a model's outside test of the operator's tools.
+
+**Showed** twice. One bit flipped in the generation of a fork's first members, whose acceptors had been drained since. A restored catalog
+took them for the newest, and the branch opened without its last commit. And a shard's manifest got the bytes of a sibling's that listed
+no layer: an updated row read its old value, and a scrub found nothing.
+
+**Cause.** Objects of members had no checksum, and a manifest's covered only its bytes.
+
+**Fix.** One *seal*, a checksum of place and bytes, in `objects/src/seal.rs`. It lies where 0.2 passes over it, so it needs no cluster version.
+
+| Object | What ties it to its place |
+|---|---|
+| first and later members | a seal, new |
+| manifests, and an import's pieces | a seal, new |
+| snapshots of the catalog | a seal, new: an older one could pass under a newer name, and mislead the consent to a loss |
+| dates | the same seal, as before |
+| layers | checksums in the manifest |
+| archived WAL | its header names the timeline and the LSNs |
+| read profiles, acceptors' addresses | nothing: they are hints |
+| the audit log, Postgres's logs | nothing: no decision rests on them |
+
+Damaged first members still show that there was a writer, and every acceptor is asked for the present ones. Those that 0.2 wrote count as
+generation 1, so whatever an acceptor shows outranks them.
+
+**Other ways.** Failing on damaged first members would strand a branch whose acceptors have it all. A manifest's seal covers its folder
+and not its name: within a shard it is true up to its own position, which is checked against the confirmed upload.
+
+**Cost.** Four bytes an object, twelve for a snapshot. No manifest is rewritten, so one that 0.2 wrote still passes in any folder.
+
+**Tests.** `damaged_first_members_outrank_no_later_ones_and_still_show_a_writer`, `another_timeline_s_manifest_is_damage_though_it_lists_no_layer`,
+`an_older_snapshot_does_not_pass_under_the_name_of_a_newer`.
