@@ -127,10 +127,22 @@ impl History {
         needs_detail: impl Fn(&Date) -> bool,
     ) -> Result<Dates> {
         // The rescue has stored all dates that there are.
-        if self.rows.get(&WriteOff::at(timeline.id)).await?.is_some() {
+        let is_rescued = self.rows.get(&WriteOff::at(timeline.id)).await?.is_some();
+        if is_rescued {
             witnesses = Witnesses::Survivors { agreed_through: Lsn::ZERO };
         }
-        self.log(timeline).dates(end, witnesses, &self.search.objects, needs_detail).await
+        let (log, limit) = (self.log(timeline), end.clone().unwrap_or(Lsn::MAX));
+        let mut dates = log.dates(end, witnesses, &self.search.objects, needs_detail).await?;
+        let dated_from = match dates.list.first() {
+            Some(first) => first.wal.start,
+            // No acceptor was left, so only its commit records date it.
+            None if is_rescued => return Ok(dates),
+            None => limit,
+        };
+        if let Some(stamped_from) = timeline.stamps_begin().filter(|from| *from < dated_from) {
+            dates.list.insert(0, Date::unknown(stamped_from..dated_from));
+        }
+        Ok(dates)
     }
 }
 
@@ -152,8 +164,8 @@ fn search(dates: &[Date], time: WallTime, most: &mut Lsn) -> Option<Lsn> {
 /// `latest` has every commit that may have been saved by `time`.
 pub(super) fn wrong_clock(time: Timestamp, latest: Lsn) -> Error {
     Error::invalid(format_args!(
-        "{time} is ambiguous, since a clock was wrong; give an LSN, such as {latest}, \
-         which has all that may have been saved by then"
+        "{time} is ambiguous, since a clock was wrong or the WAL's dates are lost; give an LSN, \
+         such as {latest}, which has all that may have been saved by then"
     ))
 }
 

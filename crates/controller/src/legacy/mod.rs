@@ -3,4 +3,5 @@
 pub mod disposable;
 pub mod restores;
 pub mod rows;
+pub mod stamps;
 pub mod wal;

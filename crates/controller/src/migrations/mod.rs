@@ -53,6 +53,11 @@ const IN_BACKGROUND: &[Step<Controller>] = &[
         version: ClusterVersion::SAFE_RESTORES,
         run: |controller| legacy::disposable::retire_all(controller).boxed(),
     },
+    Step {
+        name: "start-of-stamps",
+        version: ClusterVersion::SAFE_RESTORES,
+        run: |controller| legacy::stamps::record_all(controller).boxed(),
+    },
 ];
 
 struct Step<With> {

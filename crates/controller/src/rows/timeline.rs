@@ -54,6 +54,8 @@ pub struct Timeline {
     /// none runs.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_lost_a_writer: bool,
+    /// Acceptors have stamped its WAL from here on. Silt 0.2 drops this; see [`Self::stamps_begin`].
+    pub stamped_from: Option<Lsn>,
 }
 
 /// Whether object storage is known to have a timeline's first members, and an edition that covers it.
@@ -79,8 +81,15 @@ impl Timeline {
             unverified_generation: None,
             announcement: None,
             has_lost_a_writer: false,
+            stamped_from: Some(start).filter(|_| !planted::is_on("rows-of-0.1")),
             sanitized_from: Some(Lsn::ZERO).filter(|_| !planted::is_on("rows-of-0.1")),
         }
+    }
+
+    /// From where on a lack of dates means that they are lost, if that is known.
+    pub fn stamps_begin(&self) -> Option<Lsn> {
+        // Every release that announces a first writer makes stamps.
+        self.stamped_from.or(self.announcement.map(|_| self.start))
     }
 
     /// Whether the state at `position`, or else at the head, is sanitized.

@@ -44,7 +44,7 @@ struct Inquiry {
 
 /// The dates of a timeline's own WAL up to some LSN.
 pub struct Dates {
-    /// They ascend and leave no gap. WAL before the first is from a release that made no stamps.
+    /// They ascend and leave no gap. WAL before the first had no stamps, or its dates are lost.
     pub list: Vec<Date>,
     /// Why the last of them is unknown, if acceptors should have told it.
     pub failure: Option<Error>,
@@ -151,6 +151,12 @@ impl Log {
             true => files.put_border(end).await,
             false => Ok(()),
         }
+    }
+
+    /// Where the stored dates begin, if there are any. All later WAL has had stamps.
+    pub async fn start_of_stored_dates(&self, objects: &Objects) -> Result<Option<Lsn>> {
+        let stored = DateFiles::of(self, objects).list_after(self.start).await?;
+        Ok(stored.iter().map(|it| it.wal.start).min())
     }
 
     pub async fn discard_dates(&self, kept: &Retention, objects: &Objects) -> Result<()> {

@@ -399,7 +399,9 @@ impl Rescuer {
                 heir.map(|it| &it.spec)
             {
                 let point = self.history.kept_point(&transaction, &row, *start).await?;
-                let mut fork = Timeline { id: *id, ..point.timeline.child(*start) };
+                // Its copy of the WAL has dates only where the original had stamps.
+                let stamped_from = row.stamps_begin().or(heir.map(|it| it.end)).max(Some(*start));
+                let mut fork = Timeline { id: *id, stamped_from, ..point.timeline.child(*start) };
                 set_membership(&transaction, &self.nodes.roster(), &mut fork, members.clone());
                 transaction.put(&point.pin(Holder(id.0)));
                 if heir.is_some_and(|it| it.is_aside) {

@@ -102,6 +102,30 @@ async fn the_present_works_on_a_live_a_crashed_and_a_sleeping_branch() {
 }
 
 #[tokio::test]
+async fn a_time_whose_dates_are_lost_does_not_go_by_the_host_s_clock() {
+    let shop = shop().await;
+    let dates = || {
+        let paths = shop.cluster.tenant_objects().into_iter();
+        Vec::from_iter(paths.filter(|path| path.iter().any(|part| part == "dates")))
+    };
+    shop.set_hosts_clock(-60.0).await;
+    let early = shop.timed_write("main", 1).await;
+    shop.write("main", 2).await;
+    shop.upload_and_trim().await;
+    let first = dates();
+    let late = shop.timed_write("main", 3).await;
+    shop.write("main", 4).await;
+    shop.upload_and_trim().await;
+    assert_eq!(shop.shown("main", early).await.unwrap(), "1");
+
+    first.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    assert_fails(shop.shown("main", early).await, Invalid, "dates are lost");
+    assert_eq!(shop.shown("main", late).await.unwrap(), through(3));
+    dates().iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    assert_fails(shop.shown("main", late).await, Invalid, "dates are lost");
+}
+
+#[tokio::test]
 async fn a_wrong_acceptor_beside_a_dead_one_has_only_the_times_between_refused() {
     let shop = shop().await;
     shop.set_acceptors_clocks(&[1], MONTH as i64).await;
