@@ -199,6 +199,10 @@ impl pages::Service for Scripted {
         Ok(pages::ShardResidency::default())
     }
 
+    async fn save_last_copies(&self, _: &Principal) -> Result<pages::LastCopies> {
+        Ok(pages::LastCopies::Unknown)
+    }
+
     async fn end_residency(&self, _: &Principal, _: TenantId, _: Shard) -> Result<()> {
         Ok(())
     }

@@ -9,6 +9,7 @@
 //! - `open_timelines` keeps the timelines that are in use in memory, and no others.
 //! - `ingest` turns committed log into versions of keys.
 //! - `ownership` claims the right to upload and delete.
+//! - `last_copies` uploads, in a drain, the log that acceptors have lost.
 //! - `tenants` holds each tenant's share of the server.
 //! - `housekeeping` evicts, uploads backlogs and reports, and `memory` keeps the memory limit.
 
@@ -16,6 +17,7 @@ mod access;
 mod connections;
 mod housekeeping;
 mod ingest;
+mod last_copies;
 mod memory;
 mod metrics;
 mod open_timelines;

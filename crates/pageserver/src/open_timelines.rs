@@ -32,7 +32,7 @@ const LAST_COPY_KEPT_FOR: Duration = Duration::from_hours(24);
 const SPARE_FOR: Duration = Duration::from_secs(5);
 pub(crate) const SEARCHES_AT_ONCE: usize = 64;
 /// How long a server looks for other copies while a caller waits.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const SEARCH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// One shard of one timeline.
 pub(crate) struct Resident {

@@ -9,12 +9,13 @@ use silt_base::{
 };
 use silt_objects::Objects;
 use silt_wire::protocol::pages::{
-    BYTES_PER_SCAN_MAX, Changes, CleanupProgress, KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Moment,
-    Page, Pages, Scanned, ScrubReport, Service, ShardResidency, Subject, WalFingerprint,
+    BYTES_PER_SCAN_MAX, Changes, CleanupProgress, KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, LastCopies,
+    Moment, Page, Pages, Scanned, ScrubReport, Service, ShardResidency, Subject, WalFingerprint,
 };
 use silt_wire::{Principal, Role};
 
 use crate::access::Target;
+use crate::last_copies::LastCopySaver;
 use crate::metrics::METRICS;
 use crate::open_timelines::{OpenTimelines, Resident};
 use crate::profiles;
@@ -26,11 +27,12 @@ const UPLOAD_INGEST_WAIT: Duration = Duration::from_secs(300);
 pub(crate) struct PageServer {
     open_timelines: Arc<OpenTimelines>,
     reads: Reads,
+    last_copies: LastCopySaver,
 }
 
 impl PageServer {
     pub fn new(open_timelines: Arc<OpenTimelines>, reads: Reads) -> Self {
-        Self { open_timelines, reads }
+        Self { open_timelines, reads, last_copies: LastCopySaver::default() }
     }
 
     /// Runs long work on the subject's own timeline, away from the threads that answer reads.
@@ -249,6 +251,11 @@ impl Service for PageServer {
     ) -> Result<()> {
         caller.require(&[Role::Controller])?;
         self.open_timelines.forget(tenant, timeline).await
+    }
+
+    async fn save_last_copies(&self, caller: &Principal) -> Result<LastCopies> {
+        caller.require(&[Role::Controller])?;
+        Ok(self.last_copies.save(&self.open_timelines).await)
     }
 
     async fn ingested(&self, caller: &Principal, subject: Subject) -> Result<Option<Lsn>> {

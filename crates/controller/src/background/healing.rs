@@ -10,6 +10,7 @@ use futures::StreamExt;
 use futures::stream::{BoxStream, FuturesUnordered};
 use silt_base::{Member, NodeName, Result};
 use silt_wire::Role;
+use silt_wire::protocol::pages::LastCopies;
 use tokio::time::MissedTickBehavior;
 
 use super::within;
@@ -54,12 +55,15 @@ impl Healer {
         }
     }
 
-    /// Whether the catalog has nothing placed on `node`.
+    /// Whether the catalog has nothing placed on `node`, and it has no last copy of any WAL.
     pub async fn is_empty(&self, node: &Known) -> Result<bool> {
         let name = node.row.name;
         Ok(match node.row.role {
             Role::Acceptor => self.rows.first(&MemberIndex::on(name)).await?.is_none(),
-            Role::PageServer => self.rows.first(&Owned::by(name)).await?.is_none(),
+            Role::PageServer => {
+                self.rows.first(&Owned::by(name)).await?.is_none()
+                    && self.shards.save_last_copies(node).await == LastCopies::In(Vec::new())
+            }
             Role::Compute => self.rows.first(&Compute::on(name)).await?.is_none(),
             Role::Controller | Role::Gateway => true,
         })
@@ -100,7 +104,26 @@ impl Healer {
     }
 
     async fn drain_page_server(&self, server: &Known) -> Result<()> {
-        let drain = |owned: Owned| self.shards.drain(server, owned.tenant);
+        let mut kept = Vec::new();
+        if server.row.is_draining {
+            let LastCopies::In(left) = self.shards.save_last_copies(server).await else {
+                return Ok(());
+            };
+            kept = left;
+        }
+        // Only an owner can upload, which it does when it is next asked.
+        for &(tenant, shard) in &kept {
+            let node = server.row.name;
+            tracing::warn!(%node, %tenant, %shard, "a drain waits for the upload of a last copy");
+            self.shards.give_to(tenant, shard, node).await?;
+        }
+        let kept = &kept;
+        let drain = |owned: Owned| async move {
+            match kept.iter().any(|(tenant, _)| *tenant == owned.tenant) {
+                true => Ok(()),
+                false => self.shards.drain(server, owned.tenant).await,
+            }
+        };
         for_each(self.rows.scan(Owned::by(server.row.name)), drain).await?;
         if server.status.is_leaving {
             self.shards.note_handed_over(server);

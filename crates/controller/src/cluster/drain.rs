@@ -1,10 +1,15 @@
 //! The controller's side of a drain. Hosts and gateways empty themselves, and shards are moved here.
 
-use silt_base::{Error, NodeName, Result, Shard, TenantId};
+use std::time::Duration;
+
+use silt_base::{ClusterVersion, Error, NodeName, Result, Shard, TenantId};
 use silt_wire::drain::Drain;
+use silt_wire::protocol::pages::{self, LastCopies};
 
 use super::roster::Known;
 use super::{Shards, placement};
+
+const LAST_COPIES_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Shards {
     /// What to tell the node `name` of its drain.
@@ -22,6 +27,17 @@ impl Shards {
 
     pub fn note_handed_over(&self, server: &Known) {
         self.handed_over.lock().insert(server.row.name, server.row.boot);
+    }
+
+    /// Has `server` upload the WAL that only it has, and returns what is left. One that is down, or
+    /// of Silt 0.2, cannot be asked, and must drain all the same.
+    pub async fn save_last_copies(&self, server: &Known) -> LastCopies {
+        if server.is_down() || server.row.newest_cluster_version < ClusterVersion::SAFE_RESTORES {
+            return LastCopies::In(Vec::new());
+        }
+        let client = pages::Client::new(&self.dialer, server.row.name);
+        let left = client.with_timeout(LAST_COPIES_TIMEOUT).save_last_copies().await;
+        left.unwrap_or(LastCopies::Unknown)
     }
 
     /// Moves a tenant's shards off a draining `server`, each once its next owner has downloaded it.

@@ -40,7 +40,7 @@ impl<F: Fn(&Roster, usize, Owner, &[NodeName]) -> Option<NodeName> + Copy> Mover
 pub struct Shards {
     rows: Rows,
     pub(super) nodes: Arc<Nodes>,
-    dialer: Dialer,
+    pub(super) dialer: Dialer,
     pub residency: Arc<Residency>,
     pub(super) ready_copies: ReadyCopies,
     /// Held while a shard is moved for balance.

@@ -113,6 +113,14 @@ pub struct ScrubReport {
     pub reaches: Lsn,
 }
 
+/// The WAL that a server has ingested, and finds neither on an acceptor nor in object storage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LastCopies {
+    /// It is still searching, or uploading.
+    Unknown,
+    In(Vec<(TenantId, Shard)>),
+}
+
 /// The stored bytes that a cleanup has gone through, of those that it means to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CleanupProgress {
@@ -225,4 +233,8 @@ crate::service! {
 
     /// All zero unless the subject's own timeline is being cleaned here. Opens nothing.
     fn cleanup_progress(subject: Subject) -> CleanupProgress;
+
+    /// Uploads the ingested WAL that no acceptor shows, where it owns the shard. After a short wait
+    /// it answers with what is left, and goes on.
+    fn save_last_copies() -> LastCopies;
 }

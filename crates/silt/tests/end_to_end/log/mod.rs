@@ -4,6 +4,7 @@ mod ancestors;
 mod credentials;
 mod disks;
 mod durability;
+mod last_copy;
 mod ledger;
 mod members;
 mod neighbours;
