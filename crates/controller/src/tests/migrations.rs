@@ -10,7 +10,9 @@ use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use silt_api::{FIRST_BRANCH, Timestamp};
-use silt_base::{ClusterVersion, ErrorKind, Result, Term};
+use silt_base::{
+    ClusterVersion, ErrorKind, Generation, Incarnation, Member, Membership, Result, Term,
+};
 use silt_catalog::{Catalog, batches};
 use silt_objects::Objects;
 use silt_testkit::until;
@@ -22,7 +24,9 @@ use super::fixture::{Fixture, heartbeat, kind, name};
 use super::stored_names::{includes, rewrite, tree};
 use crate::branches::BranchPath;
 use crate::legacy::rows::{begin, convert, unconverted_cluster};
-use crate::rows::{Compute, Edition, Key, Node, RequestId, Rows, Sanitized, Task, Version, decode};
+use crate::rows::{
+    Compute, Edition, Key, Node, RequestId, Rows, Sanitized, Task, Timeline, Version, decode,
+};
 use crate::{Controller, migrations};
 
 type Dump = BTreeMap<String, Vec<u8>>;
@@ -357,4 +361,22 @@ async fn a_node_learns_from_its_heartbeats_that_the_cluster_is_too_new_for_it() 
     fixture.put(&Version::new(ClusterVersion(present.0 + 1), [])).await;
     controller.version.read().await.unwrap();
     assert!(refusal.await.to_string().contains("newer release"));
+}
+
+#[tokio::test]
+async fn an_earlier_release_s_timeline_learns_where_its_stamps_begin() {
+    let objects: Objects = Arc::new(InMemory::new());
+    let fixture = Fixture::with_objects(objects.clone()).await;
+    let members = vec![Member { node: name("a"), incarnation: Incarnation(1) }];
+    let first = Membership { generation: Generation(1), members, successors: None };
+    let old = Timeline { membership: Some(first), stamped_from: None, ..fixture.main.clone() };
+    fixture.put(&old).await;
+    let border = old.start + 100;
+    let label = silt_objects::newest_first::name(&[border.0], format!("{0:X}-{0:X}-0-0", border.0));
+    let path = silt_objects::timeline_prefix(old.tenant.id, old.id).join("dates").join(label);
+    objects.put(&path, "".into()).await.unwrap();
+
+    crate::legacy::stamps::record_all(&fixture.controller).await.unwrap();
+    let row = fixture.controller.rows.get(&Timeline::at(old.reference())).await.unwrap().unwrap();
+    assert_eq!(row.stamps_begin(), Some(border));
 }
