@@ -20,8 +20,8 @@ inputs:
     description: The branch. Any text will do, such as feature/login. One that this action did not make is refused
     default: pr-${{ github.event.pull_request.number }}
   from:
-    description: The branch to fork
-    default: main
+    description: The branch to fork. Unless given, a branch keeps its parent, and a new one is a fork of main
+    default: ""
   ttl-seconds:
     description: Delete the branch this long after its last create or reset, even if no workflow does
     default: "1209600"

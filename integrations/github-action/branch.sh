@@ -58,11 +58,16 @@ exists() {
   call not_found GET "$branches/$name"
 }
 
-create() {
+# fork TOLERATED NAME SECONDS
+fork() {
   local request
-  request=$(jq -n --arg name "$name" --arg from "$FROM" --argjson ttl "$TTL_SECONDS" --arg mark "$label" \
+  request=$(jq -n --arg name "$2" --arg from "${FROM:-main}" --argjson ttl "$3" --arg mark "$label" \
     '{name: $name, from: $from, ttl_seconds: $ttl, "label": $mark}')
-  call conflict POST "$branches" --json "$request" && return
+  call "$1" POST "$branches" --json "$request"
+}
+
+create() {
+  fork conflict "$name" "$TTL_SECONDS" && return
   # Another run may have made it just now. If not, the tenant has reached a limit.
   local refusal
   refusal=$(jq -r .message "$work/reply")
@@ -100,11 +105,16 @@ parent() {
 # Silt resets a branch only to the parent that it has. If that is not the one wanted, or is gone, this
 # deletes the branch and returns 1.
 reset() {
+  local trial=trial-${digest:0:8}-$RANDOM
+  FROM=${FROM:-$(parent)}
   if [ "$(parent)" = "$FROM" ]; then
     call 'not_found|conflict' POST "$branches/$name/reset" && return
     [ "$(jq -r .code "$work/reply")" = conflict ] || return 1
     jq -e '.message | test("the parent of .* was deleted")' "$work/reply" >/dev/null || fail_with_reply
   fi
+  # The branch goes only if another can take its place.
+  fork none "$trial" 60
+  call not_found DELETE "$branches/$trial"
   echo "$TENANT/$name is not a fork of the present $FROM, so it is made anew, with another URL."
   call not_found DELETE "$branches/$name"
   return 1
@@ -114,7 +124,7 @@ reset() {
 publish_url() {
   local url password authority_file=
   require_ours
-  if [ "$(parent)" != "$FROM" ]; then
+  if [ -n "$FROM" ] && [ "$(parent)" != "$FROM" ]; then
     echo "::error::$TENANT/$name is a fork of $(parent), not of $FROM; reset or delete it"
     exit 1
   fi

@@ -10,6 +10,9 @@ With a slash at the end of `url`, `delete` succeeded and deleted nothing.
 **Fix.** No URL is given out unless the same reply names `from` as the parent. If the parent differs, or was deleted, `reset` deletes the fork and makes it anew.
 It then renews the time to live as `create` does. `delete` asks for the tenant first, and a slash is trimmed.
 
+**What the first fix broke,** as a model's review of it found. An omitted `from` meant `main`, so such a `reset` turned a masked fork into an unmasked one.
+It now means the present parent. And a misspelt `from` deleted the fork before it failed, so a trial fork now comes first.
+
 **Other ways.** A refusal would keep the URL, but fail every open pull request until somebody deletes its branch.
 
 **Cost.** A new parent means a new URL. `reset` and `delete` each make one more request.

@@ -14,10 +14,15 @@ connections without them. `pg_dump` also sets parameters before it begins its tr
 **Other ways.** Refusing poolers needs a way to tell one. The process id in the cancel key differs behind any proxy, also one that shares nothing, and watching for
 a backend that changes can miss a busy pool. Either would refuse the default URL of many hosted databases. No option makes `pg_dump` begin its transaction first.
 
+**What the first fix broke,** as a model's review of it found. It kept each session in a transaction throughout, so that no idle timeout could end it. That took
+all of a small pool, and stalled production. Now a session connects again if it was ended while idle. It also needed a temporary directory,
+and did not tell `pg_dump` that its role is a superuser, so subscriptions went unnamed.
+
 **Stored data.** An original cannot be told from a hash, so the changelog says which copies to make again.
 
-**Cost.** One more round trip for `pg_dump`'s start and three for its end. Each reading session keeps a pooled connection until the last row is read,
-also while it is idle; it then holds no snapshot or lock. If the copy fails within `pg_dump`, its prepared statements go only because the pooler
+**Cost.** One more round trip for `pg_dump`'s start and three for its end. One more for each range of rows.
+If the copy fails within `pg_dump`, its prepared statements go only because the pooler
 closes a connection that is left in a transaction, as PgBouncer does.
 
-**Test.** `a_copy_through_a_pooler_masks_every_value_and_leaves_its_connections_as_they_were`.
+**Tests.** `a_copy_outlasts_an_idle_timeout_needs_no_directory_and_names_a_subscription`,
+`a_copy_through_a_pooler_masks_every_value_and_leaves_its_connections_as_they_were`.

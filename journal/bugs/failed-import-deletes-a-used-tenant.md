@@ -14,6 +14,10 @@ The replacement's condition is a parameter for just that reason: an import must 
 A fork writes no row that the deletion reads, and making it write one would have a tenant's forks wait for each other. So a fork can commit between
 the deletion's listing and its commit. The controller lists again afterwards, and undeletes the tenant if it finds one. No test forces that race.
 
+A model's review of the fix found that an import which succeeds still replaced a `main` that was written meanwhile. Refusing would fail a long import for
+one curious connection, so the command undeletes that state as `main-before-import`. If it is killed or paused just then, the state is kept for a day, as after a refresh.
+
 **Cost.** A failed import leaves its tenant, and says so, if somebody has only connected to it, or if the controller is still of 0.2.
 
-**Tests.** `a_failed_first_import_deletes_its_tenant_only_if_nobody_has_used_it`, `a_first_import_that_a_refresh_has_overtaken_leaves_main_alone`.
+**Tests.** `a_failed_first_import_deletes_its_tenant_only_if_nobody_has_used_it`, `a_first_import_that_a_refresh_has_overtaken_leaves_main_alone`,
+`a_first_import_keeps_what_was_written_to_main_meanwhile`.

@@ -9,6 +9,7 @@ itself. The operator ran the command again, as the manual says, and it purged th
 
 **Fix.** `--purge` alone acts only on what has the name. What was deleted before is purged by its id, on a route of its own: a controller of 0.2
 would ignore a new parameter, and purge the live namesake. A purge of a free name that has such rows is a conflict, so `--if-exists` does not hide it.
+`--id` refuses `--if-exists`: a model's review found that this took a controller of 0.2's unknown route for success.
 
 **Other ways.** The second meaning could stay wherever no namesake has come and gone since. That needs a record of each name's last holder, written by every deletion.
 

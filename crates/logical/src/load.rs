@@ -31,7 +31,7 @@ const SAVE: &str =
 
 /// A session on each side.
 struct Worker {
-    source: Reader,
+    source: tokio::sync::Mutex<Reader>,
     target: Session,
 }
 
@@ -81,7 +81,10 @@ impl Workers {
         let lane = async |worker: Arc<Worker>| {
             while let Some(range) = next() {
                 let (worker, done) = (worker.clone(), self.bytes_done.clone());
-                let copy = async move { range.copy(&worker.source, &worker.target, &done).await };
+                let copy = async move {
+                    let source = &mut worker.source.lock().await;
+                    range.copy(source, &worker.target, &done).await
+                };
                 AbortOnDropHandle::new(tokio::spawn(copy)).await.map_err(Error::internal)??;
             }
             Ok(())
@@ -105,7 +108,7 @@ impl Plan {
         target.run_as_admin(&self.vouched).await?;
         let connect = async |_| {
             let both = tokio::try_join!(self.snapshot.another_session(), target.session());
-            both.map(|(source, target)| Arc::new(Worker { source, target }))
+            both.map(|(source, target)| Arc::new(Worker { source: source.into(), target }))
         };
         let idle = try_join_all((0..sessions.get()).map(connect));
         let (session, idle, tables) =
@@ -137,11 +140,10 @@ impl Plan {
         tables: Vec<(&Relation, Vec<Range>)>,
     ) -> Result<()> {
         let source = &self.snapshot.session;
-        let everyone = &workers.idle.lock().clone();
         let readers = &AtomicU64::new(tables.len() as u64 + 1);
         // The source's migrations and vacuums need not wait for our indexes.
         let leave = async || match readers.fetch_sub(1, Relaxed) {
-            1 => all(everyone.iter().map(|it| &it.source).chain([source]).map(Reader::end)).await,
+            1 => source.end().await,
             _ => Ok(()),
         };
         let tables = all(tables.into_iter().map(async |(table, ranges)| {

@@ -15,34 +15,35 @@ pub const LOCK_TIMEOUT_MS: u32 = 10_000;
 /// Each session takes one of the source's processors at most.
 const SERIAL: &str = "max_parallel_workers_per_gather = 0";
 
-/// Is in a transaction from its start until [`Reader::end`].
+/// May be sent statements only between [`Reader::begin`] and [`Reader::end`].
 pub struct Reader {
+    server: Server,
     session: Session,
-    /// Takes no snapshot, so that locks and an exported one can follow.
-    begin: String,
 }
 
 impl Reader {
     pub async fn connect(server: &Server) -> Result<Self> {
-        let connect = async {
-            let session = server.log_in().await?;
-            let settings = session.settings().chain([SERIAL]);
-            let settings = String::from_iter(settings.map(|it| format!("SET LOCAL {it}; ")));
-            let begin = format!(
-                "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {settings}\
-                 SET LOCAL lock_timeout = {LOCK_TIMEOUT_MS}"
-            );
-            session.run(&begin).await.map(|()| Self { session, begin })
-        };
-        connect.await.context("connecting to the source")
+        let session = server.log_in().await.context("connecting to the source")?;
+        Ok(Self { server: server.clone(), session })
     }
 
-    /// Gives up its snapshot and its locks, and begins the next transaction.
-    pub async fn begin_anew(&self) -> Result<()> {
-        self.run(&format!("ROLLBACK; {}", self.begin)).await
+    /// Takes no snapshot, so that locks and an exported one can follow.
+    pub async fn begin(&mut self) -> Result<()> {
+        let settings = self.settings().chain([SERIAL]);
+        let settings = String::from_iter(settings.map(|it| format!("SET LOCAL {it}; ")));
+        let begin = format!(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {settings}\
+             SET LOCAL lock_timeout = {LOCK_TIMEOUT_MS}"
+        );
+        // Between transactions, the source's `idle_session_timeout` applies.
+        if self.run(&begin).await.is_err() {
+            *self = Self::connect(&self.server).await?;
+            self.run(&begin).await.context("beginning a transaction on the source")?;
+        }
+        Ok(())
     }
 
-    /// Nothing may be sent after this.
+    /// Gives up its snapshot, its locks and its place in a pool.
     pub async fn end(&self) -> Result<()> {
         self.run("ROLLBACK").await
     }

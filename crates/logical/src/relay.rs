@@ -4,7 +4,6 @@
 //! passes those on to production. So it connects to a private socket here, which answers each of its
 //! queries through the reader. For a schema it uses only Postgres's simple protocol.
 
-use std::os::fd::AsRawFd;
 use std::process::{Output, Stdio};
 
 use bytes::{BufMut, Bytes};
@@ -19,7 +18,7 @@ use tokio_util::codec::{BytesCodec, FramedRead, FramedWrite, LengthDelimitedCode
 
 use crate::reader::Reader;
 
-/// Where libpq looks within a directory.
+/// Where libpq looks under a host's name.
 const SOCKET: &str = ".s.PGSQL.5432";
 const QUERY: u8 = b'Q';
 const TERMINATE: u8 = b'X';
@@ -39,16 +38,21 @@ const PREPARED_BY_US: &str = "SELECT format('DEALLOCATE %I;', name) AS release
 
 /// Runs `pg_dump` to its end, and ends `reader`. The command must ask for UTF-8.
 pub async fn run(reader: Reader, pg_dump: &mut Command) -> Result<Output> {
-    let owner_only = std::os::unix::fs::PermissionsExt::from_mode(0o700);
-    let directory = tempfile::Builder::new().permissions(owner_only).tempdir()?;
-    // A socket's path must be short, and the directory's need not be.
-    let opened = std::fs::File::open(&directory)?;
-    let listener = UnixListener::bind(format!("/proc/self/fd/{}/{SOCKET}", opened.as_raw_fd()))?;
+    // An abstract socket needs no directory. Any process can connect to it, so only ours is served.
+    let host = format!("silt-{:032x}", rand::random::<u128>());
+    let listener = UnixListener::bind(format!("\0{host}/{SOCKET}"))?;
     pg_dump.env_clear().envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));
-    pg_dump.envs([("PGHOST", "/proc/self/cwd"), ("PGPORT", "5432"), ("PGUSER", "silt")]);
-    let output = pg_dump.current_dir(&directory).stdin(Stdio::null()).kill_on_drop(true).output();
+    pg_dump.env("PGHOST", format!("@{host}")).envs([("PGPORT", "5432"), ("PGUSER", "silt")]);
+    pg_dump.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let child = pg_dump.kill_on_drop(true).spawn().context("pg_dump")?;
+    let (ours, output) = (child.id().map(u32::cast_signed), child.wait_with_output());
     let serve = async {
-        let (from, to) = listener.accept().await?.0.into_split();
+        let (from, to) = loop {
+            let (stream, _) = listener.accept().await?;
+            if stream.peer_cred()?.pid() == ours {
+                break stream.into_split();
+            }
+        };
         serve(&reader, from, to).await?;
         std::future::pending().await
     };
@@ -79,6 +83,7 @@ async fn serve(
     to.feed(message(AUTHENTICATION, &[0; 4])).await?;
     for (name, value) in [
         ("server_version", reader.version.as_str()),
+        ("is_superuser", reader.is_superuser.as_str()),
         ("client_encoding", "UTF8"),
         ("standard_conforming_strings", "on"),
     ] {

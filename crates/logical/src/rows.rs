@@ -105,7 +105,13 @@ impl Plan {
 
 impl Range {
     /// Adds its [`Self::bytes`] to `done`, bit by bit.
-    pub async fn copy(&self, source: &Reader, target: &Session, done: &AtomicU64) -> Result<()> {
+    pub async fn copy(
+        &self,
+        source: &mut Reader,
+        target: &Session,
+        done: &AtomicU64,
+    ) -> Result<()> {
+        source.begin().await?;
         source.run(&self.begin).await?;
         let reading = |error: tokio_postgres::Error| match error.code() {
             Some(&Relation::NOT_THIS_TABLE) => self.table.renamed(),
@@ -141,7 +147,7 @@ impl Range {
             )));
         }
         done.fetch_add(unreported, Relaxed);
-        source.begin_anew().await
+        source.end().await
     }
 }
 

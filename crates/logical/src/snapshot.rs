@@ -34,14 +34,15 @@ impl Snapshot {
         struct Exported {
             name: String,
         }
-        let session = Reader::connect(&server).await?;
+        let mut session = Reader::connect(&server).await?;
+        session.begin().await?;
         let database = Database::of(&session).await?;
         if database.major < OLDEST_SOURCE {
             return Err(Error::invalid(format_args!(
                 "the source is older than PostgreSQL {OLDEST_SOURCE}: load a pg_dump into a new tenant"
             )));
         }
-        let relations = lock_tables(&session).await?;
+        let relations = lock_tables(&mut session).await?;
         let Exported { name } = session.row("SELECT pg_export_snapshot() AS name").await?;
         Ok(Self { server, session, name, database, relations })
     }
@@ -82,8 +83,9 @@ impl Snapshot {
         }
         let query =
             "SELECT nspname, xmin::text FROM pg_namespace WHERE nspname !~ '^pg_' ORDER BY 1";
-        let (then, outside) =
+        let (then, mut outside) =
             tokio::try_join!(self.session.rows::<Version>(query), self.another_session())?;
+        outside.begin().await?;
         let now = HashSet::<Version>::from_iter(outside.rows(query).await?);
         outside.end().await?;
         match then.iter().find(|it| !now.contains(it)) {
@@ -99,7 +101,8 @@ impl Snapshot {
         let mut dump = Command::new(Binaries::find(version)?.path("pg_dump"));
         dump.args(["--format=custom", "--schema-only", "--encoding=UTF8"]);
         dump.arg(format!("--lock-wait-timeout={LOCK_TIMEOUT_MS}"));
-        let reader = self.another_session().await?;
+        let mut reader = self.another_session().await?;
+        reader.begin().await?;
         reader.run(&self.import()).await?;
         let output = relay::run(reader, &mut dump).await.context("reading the source's schema")?;
         if !output.status.success() {
@@ -111,19 +114,21 @@ impl Snapshot {
 
 /// Leaves `session` in a transaction whose snapshot was taken after every table was locked. A table
 /// that is truncated or rewritten looks empty to older snapshots.
-async fn lock_tables(session: &Reader) -> Result<Vec<Relation>> {
+async fn lock_tables(session: &mut Reader) -> Result<Vec<Relation>> {
     for _ in 0..ATTEMPTS {
         let before: Vec<Relation> = session.rows(Relation::QUERY).await?;
         check_readable(&before)?;
         let tables = before.iter().filter(|it| it.is_table());
         let locks = tables.map(|it| format!("LOCK ONLY {} IN ACCESS SHARE MODE;", it.name));
-        session.begin_anew().await?;
+        session.end().await?;
+        session.begin().await?;
         session.run(&String::from_iter(locks)).await.context("locking the source's tables")?;
         let relations: Vec<Relation> = session.rows(Relation::QUERY).await?;
         if relations.iter().all(|it| it.is_locked || !it.is_table()) {
             return Ok(relations);
         }
-        session.begin_anew().await?;
+        session.end().await?;
+        session.begin().await?;
     }
     Err(Error::busy("the source keeps making new tables"))
 }

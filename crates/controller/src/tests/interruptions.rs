@@ -129,6 +129,29 @@ async fn the_repeat_of_a_purge_that_was_cut_short_spares_the_next_branch() {
 }
 
 #[tokio::test]
+async fn the_repeat_of_a_purge_by_name_that_was_cut_short_spares_the_next_of_that_name() {
+    let fixture = Fixture::new().await;
+    let Controller { branches, tenants, rows, .. } = &fixture.controller;
+    let (path, purge) = (fixture.path("work"), request());
+    fixture.fork("work").await;
+    let has_begun =
+        async || rows.get(&path.key()).await.unwrap().is_none_or(|it| it.change.is_some());
+    cut_short(branches.delete(path, true, purge), has_begun).await;
+    branches.finish_change(fixture.tenant.facts.id, "work").await.unwrap();
+    fixture.fork("work").await;
+    branches.delete(path, true, purge).await.unwrap();
+    branches.get(path).await.unwrap();
+
+    let (key, purge) = (Tenant::at("shop"), request());
+    let has_begun = async || rows.get(&key).await.unwrap().is_none_or(|it| it.is_being_deleted);
+    cut_short(tenants.delete("shop", true, purge), has_begun).await;
+    tenants.finish_deletion(&fixture.tenant.facts).await.unwrap();
+    fixture.add_tenant("shop").await;
+    tenants.delete("shop", true, purge).await.unwrap();
+    tenants.get("shop").await.unwrap();
+}
+
+#[tokio::test]
 async fn a_purge_takes_only_the_namesake_with_its_id() {
     let fixture = Fixture::new().await;
     let Controller { branches, tenants, rows, .. } = &fixture.controller;

@@ -126,8 +126,9 @@ impl Server {
         config.application_name("silt tenant import");
         let (client, mut connection) =
             config.connect(tls::connector(&self.0)?).await.map_err(failure)?;
-        let [version, encoding] = ["server_version", "server_encoding"]
-            .map(|name| connection.parameter(name).unwrap_or_default().to_owned());
+        let [version, encoding, is_superuser] =
+            ["server_version", "server_encoding", "is_superuser"]
+                .map(|name| connection.parameter(name).unwrap_or_default().to_owned());
         let ending = Arc::new(OnceLock::new());
         let noted = ending.clone();
         // The client hears of the end only when the connection is dropped, which is after this.
@@ -138,7 +139,7 @@ impl Server {
         });
         let user = config.get_user().unwrap_or("the source's role").to_owned();
         let _connection = AbortOnDropHandle::new(connection);
-        Ok(Session { client, version, encoding, user, ending, _connection })
+        Ok(Session { client, version, encoding, is_superuser, user, ending, _connection })
     }
 }
 
@@ -146,6 +147,8 @@ pub struct Session {
     pub client: Client,
     /// Such as `17.2 (Debian 17.2-1)`.
     pub version: String,
+    /// `on` or `off`.
+    pub is_superuser: String,
     encoding: String,
     user: String,
     /// Why the connection ended.

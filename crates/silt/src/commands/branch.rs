@@ -57,7 +57,7 @@ day. Any other is gone at once.")]
         #[arg(long)]
         purge: bool,
         /// Purge one that was deleted before, as `silt branch list --deleted` shows it
-        #[arg(long, requires = "purge")]
+        #[arg(long, requires = "purge", conflicts_with = "if_exists")]
         id: Option<String>,
         /// Wait for standard input to close first; `silt run` leaves such a command as its watcher
         #[arg(long, hide = true)]

@@ -10,17 +10,8 @@ use silt_base::{Error, Result};
 use super::arguments::BranchAt;
 use crate::context::Context;
 
-/// The variables of libpq that would lead to another server, or that hold its secrets.
-const OTHER_SERVERS: [&str; 8] = [
-    "PGHOSTADDR",
-    "PGSERVICE",
-    "PGSERVICEFILE",
-    "PGPASSFILE",
-    "PGSSLCERT",
-    "PGSSLKEY",
-    "PGSSLMODE",
-    "PGCHANNELBINDING",
-];
+/// The variables of libpq that would lead to another server.
+const OTHER_SERVERS: [&str; 2] = ["PGHOSTADDR", "PGSERVICE"];
 
 #[derive(clap::Args)]
 struct Login {
@@ -72,7 +63,12 @@ pub struct Psql {
 impl Psql {
     pub async fn run(self, context: &Context) -> Result<()> {
         let url = self.login.fetch(context).await?.url;
-        let failure = postgres_client("psql", &url)?.args(self.arguments).exec();
+        let mut psql = postgres_client("psql", &url)?;
+        let hosts = psql.get_envs().find_map(|(name, value)| value.filter(|_| name == "PGHOST"));
+        let hosts = hosts.expect("it is aimed at a URL").to_owned();
+        // What `\!` starts inherits the variables, and may be meant for the user's own server.
+        psql.arg("--host").arg(hosts).env("PGHOST", "/within-silt-psql-give-a-whole-url");
+        let failure = psql.args(self.arguments).exec();
         Err(Error::internal(format_args!("run psql: {failure}")))
     }
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use silt_api::{
     Client, CreateTenant, DeleteIfUnused, FIRST_BRANCH, ReplaceBranch, ReplaceQuery, StopCompute,
-    Tenant,
+    Tenant, UndeleteBranch,
 };
 use silt_base::{Context, Error, PostgresVersion, Result, TenantId};
 use silt_logical::{Masking, MaskingKey, Plan, Rules, Server, Snapshot};
@@ -15,6 +15,7 @@ use super::staging::on_empty_branch;
 use crate::interruption::StopRequests;
 use crate::progress::Progress;
 
+const USED_MAIN: &str = "main-before-import";
 const KEY_VARIABLE: &str = "SILT_MASKING_KEY";
 const SESSIONS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 
@@ -124,11 +125,34 @@ impl Options {
             // Only a clean stop saves the rows of unlogged tables.
             client.stop_compute(tenant, branch, StopCompute::default()).await?;
             let wanted = ReplaceBranch { with: branch.into(), masked: self.masking.is_some() };
-            let condition = ReplaceQuery { if_first_of };
-            client.replace_branch(tenant, FIRST_BRANCH, &wanted, condition).await.map(drop)
+            replace_main(client, tenant, &wanted, if_first_of).await
         });
         load.await
     }
+}
+
+/// A first import was not asked to replace anything, so what was written to `main` meanwhile stays.
+async fn replace_main(
+    client: &Client,
+    tenant: &str,
+    wanted: &ReplaceBranch,
+    if_first_of: Option<TenantId>,
+) -> Result<()> {
+    let is_written = if_first_of.is_some() && {
+        let (main, head) = tokio::try_join!(
+            client.branch(tenant, FIRST_BRANCH),
+            client.resolve(tenant, FIRST_BRANCH, None)
+        )?;
+        head != main.forked_at
+    };
+    client.replace_branch(tenant, FIRST_BRANCH, wanted, ReplaceQuery { if_first_of }).await?;
+    if is_written {
+        let keep = UndeleteBranch { id: None, name: Some(USED_MAIN.into()) };
+        let kept = client.undelete_branch(tenant, FIRST_BRANCH, &keep).await;
+        kept.context("the copy has replaced a `main` that was used meanwhile; undelete that")?;
+        eprintln!("`main` was used during the import. What it held is now {tenant}/{USED_MAIN}.");
+    }
+    Ok(())
 }
 
 fn masking_key() -> Result<MaskingKey> {

@@ -12,6 +12,10 @@ use tempfile::NamedTempFile;
 use super::trust::Trust;
 use crate::commands::connect::aim;
 
+/// The variables of libpq that hold the secrets of other servers, or the demands on them.
+const FOR_OTHER_SERVERS: [&str; 6] =
+    ["PGSERVICEFILE", "PGPASSFILE", "PGSSLCERT", "PGSSLKEY", "PGSSLMODE", "PGCHANNELBINDING"];
+
 const NODE_AUTHORITIES: &str = "NODE_EXTRA_CA_CERTS";
 
 /// Aims `command` at `url`, and leaves out every variable of Silt's own. Returns the files that it
@@ -24,6 +28,9 @@ pub fn give_only_the_fork(
 ) -> Result<Vec<NamedTempFile>> {
     let own = std::env::vars_os().map(|(name, _)| name);
     for name in own.filter(|name| name.as_encoded_bytes().starts_with(b"SILT_")) {
+        command.env_remove(name);
+    }
+    for name in FOR_OTHER_SERVERS {
         command.env_remove(name);
     }
     let url = PostgresUrl::parse(url)?;

@@ -206,3 +206,20 @@ async fn a_session_that_is_ended_between_statements_says_why() {
     let refusal = failure_after(end, "").await;
     assert!(refusal.contains("due to administrator command"), "{refusal}");
 }
+
+#[tokio::test]
+async fn a_copy_outlasts_an_idle_timeout_needs_no_directory_and_names_a_subscription() {
+    let schema = "create function slow() returns boolean language plpgsql immutable as $$ begin
+            perform pg_catalog.pg_sleep(1.5) where current_database() = 'app'; return true;
+        end $$;
+        create table orders (is_paid boolean) partition by list ((is_paid and public.slow()));
+        create table rest partition of orders default; insert into orders values (true);
+        create subscription feed connection '' publication orders with (connect = false);
+        alter role postgres set idle_session_timeout = '1s'";
+    let (source, cluster) = tokio::join!(Hosted::with(schema), Cluster::start());
+    let url = super::url(&source.server, "postgres");
+    let mut import = cluster.command(&format!("tenant import shop --logical --from {url}"));
+    let outcome = silt_testkit::run(import.env("TMPDIR", cluster.dir().join("absent"))).await;
+    assert!(outcome.code == Some(0) && outcome.stderr.contains("feed"), "{outcome:?}");
+    assert_eq!(cluster.connect("shop/main").await.number("select count(*) from rest").await, 1);
+}

@@ -61,3 +61,17 @@ async fn a_first_import_that_a_refresh_has_overtaken_leaves_main_alone() {
     assert_eq!(cluster.connect("shop/main").await.number("select count(*) from orders").await, 2);
     assert!(first.failure().contains("replaced meanwhile"));
 }
+
+#[tokio::test]
+async fn a_first_import_keeps_what_was_written_to_main_meanwhile() {
+    let (source, cluster) = tokio::join!(Hosted::with(HELD_UP), Cluster::start());
+    let line = source.import("");
+    let write = async {
+        let (_, on_its_branch) = sleeping_load(&cluster).await;
+        cluster.connect("shop/main").await.execute("create table work as select 7").await;
+        on_its_branch.execute("drop role hold").await;
+    };
+    tokio::join!(cluster.silt(&line), write);
+    assert_eq!(cluster.connect("shop/main").await.number("table orders").await, 1);
+    assert_eq!(cluster.connect("shop/main-before-import").await.number("table work").await, 7);
+}

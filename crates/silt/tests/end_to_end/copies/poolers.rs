@@ -7,13 +7,17 @@ use tokio::process::{Child, Command};
 
 use super::Hosted;
 
+/// Fewer connections than a copy has sessions.
+const POOL: usize = 3;
+
 /// Starts PgBouncer in transaction mode, and returns the reading role's URL through it.
 async fn pooler(source: &Hosted) -> (Child, String) {
     let (root, users) = (source.server.root(), source.server.root().join("users"));
     fs::write(&users, r#""reader" """#).unwrap();
     let settings = format!(
         "[databases]\npostgres = host={0}\n[pgbouncer]\nunix_socket_dir = {0}\nlisten_port = 6432\n\
-         auth_type = trust\nauth_file = {1}\npool_mode = transaction\nserver_round_robin = 1\n",
+         auth_type = trust\nauth_file = {1}\npool_mode = transaction\nserver_round_robin = 1\n\
+         default_pool_size = {POOL}\n",
         root.display(),
         users.display()
     );
@@ -25,10 +29,10 @@ async fn pooler(source: &Hosted) -> (Child, String) {
     (pooler, url)
 }
 
-/// What each of more connections than a copy uses has set or prepared.
+/// What each of the pool's connections has set or prepared.
 async fn states(url: &str) -> Vec<Vec<String>> {
     let (mut held, mut states) = (Vec::new(), Vec::new());
-    for _ in 0..16 {
+    for _ in 0..POOL {
         let session = Session::connect(url).await;
         session.execute("begin").await;
         let state = "select name from pg_catalog.pg_prepared_statements union all

@@ -118,7 +118,10 @@ async fn the_github_action_follows_inputs_that_change() {
         action("reset", "masked", "600").await.success();
         assert_eq!(count().await, reviews);
     }
-    action("reset", "masked", "86400").await.success();
+    action("reset", "misspelt", "600").await.failure();
+    assert_eq!(count().await, 2);
+    action("reset", "", "86400").await.success();
+    assert_eq!(count().await, 2);
     let api = cluster.api().await;
     let deadline = api.branch("demo", "pr-7").await.unwrap().expires_at.unwrap();
     assert!(deadline.since(silt_api::Timestamp::now()).as_secs() > 80_000);
@@ -140,6 +143,10 @@ async fn psql_stays_on_its_branch_whatever_database_and_variables_it_is_given() 
         psql.envs([("PGSERVICE", "other"), ("PGCLUSTER", &format!("15/{elsewhere}:1"))]);
         assert_eq!(run(psql.arg("select current_database()")).await.success(), database);
     }
+    let with_tls = run(cluster.command("psql demo/main -Xl").env("PGSSLMODE", "require")).await;
+    assert!(with_tls.failure().contains("SSL"));
+    let nested = r"\! psql -XAtc 'select 7'";
+    assert_eq!(run(cluster.command("psql demo/main -Xc").arg(nested)).await.stdout, "");
 }
 
 #[tokio::test]
