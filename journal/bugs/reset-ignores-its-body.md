@@ -6,6 +6,7 @@
 
 **Cause.** Unknown fields were refused by the reader of a body, and an operation that takes none has no such reader.
 
-**Fix.** One layer refuses fields for every change whose OpenAPI description has no body. An empty body and `{}` pass. It adds no wait.
+**Fix.** Each such change reads a body with no fields, so an empty one and `{}` pass. The test goes through the OpenAPI document, so none is forgotten.
+A layer in front of all routes was tried first, but it read bodies before tokens.
 
 **Test.** `a_change_that_takes_no_body_refuses_one_with_fields`.

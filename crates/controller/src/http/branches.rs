@@ -14,7 +14,7 @@ use silt_wire::protocol::control::Login;
 use utoipa_axum::routes;
 
 use super::extract::{
-    Body, BranchName, OnBranch, OnGuessedTenant, OnTenant, Path, Query, TenantName,
+    Body, BranchName, NoFields, OnBranch, OnGuessedTenant, OnTenant, Path, Query, TenantName,
 };
 use super::{Reply, Routes, Shared, list};
 use crate::branches::BranchPath;
@@ -118,6 +118,7 @@ async fn delete_branch(
     on: OnGuessedTenant,
     Path(named): Path<BranchName>,
     Query(query): Query<DeleteQuery>,
+    _: Body<NoFields>,
 ) -> Reply<Deletion> {
     let (controller, name, query) = (&controller, &named.branch, &query);
     let delete = on.run(controller, query, |tenant, request| async move {
@@ -130,7 +131,11 @@ async fn delete_branch(
 /// Keeps a branch from being deleted, reset or given a time to live, and removes any that it has.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/protect", tag = "branches",
     params(TenantName, BranchName), responses((status = OK, body = Branch)))]
-async fn protect_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Branch> {
+async fn protect_branch(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    _: Body<NoFields>,
+) -> Reply<Branch> {
     let protect = || controller.branches.set_protected(on.path(), true, on.call.request);
     let branch = controller.rows.answer(on.call.request, protect).await?;
     Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
@@ -139,7 +144,11 @@ async fn protect_branch(State(controller): State<Shared>, on: OnBranch) -> Reply
 /// Lets a protected branch be deleted, reset or given a time to live again.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/unprotect", tag = "branches",
     params(TenantName, BranchName), responses((status = OK, body = Branch)))]
-async fn unprotect_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Branch> {
+async fn unprotect_branch(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    _: Body<NoFields>,
+) -> Reply<Branch> {
     let unprotect = || controller.branches.set_protected(on.path(), false, on.call.request);
     let branch = controller.rows.answer(on.call.request, unprotect).await?;
     Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
@@ -148,7 +157,11 @@ async fn unprotect_branch(State(controller): State<Shared>, on: OnBranch) -> Rep
 /// Replaces a branch by a new fork of its parent's head. Its URL stays.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/reset", tag = "branches",
     params(TenantName, BranchName), responses((status = OK, body = Branch)))]
-async fn reset_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Branch> {
+async fn reset_branch(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    _: Body<NoFields>,
+) -> Reply<Branch> {
     let reset = || controller.branches.reset(on.path(), on.call.request);
     let branch = controller.rows.answer(on.call.request, reset).await?;
     Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
@@ -174,7 +187,11 @@ async fn restore_branch(
 /// Gives a branch new passwords, ends its sessions, and returns it with its new URL.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/rotate-password",
     tag = "branches", params(TenantName, BranchName), responses((status = OK, body = Branch)))]
-async fn rotate_password(State(controller): State<Shared>, on: OnBranch) -> Reply<Branch> {
+async fn rotate_password(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    _: Body<NoFields>,
+) -> Reply<Branch> {
     let rotate = || controller.branches.rotate_passwords(on.path(), on.call.request);
     let branch = controller.rows.answer(on.call.request, rotate).await?;
     Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))

@@ -9,7 +9,9 @@ use silt_api::{
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::extract::{Body, BranchName, OnBranch, OnTenant, Operator, Path, Query, TenantName};
+use super::extract::{
+    Body, BranchName, NoFields, OnBranch, OnTenant, Operator, Path, Query, TenantName,
+};
 use super::{Reply, Routes, Shared, branches, list, tenants};
 use crate::rows::{DeletedBranch, DeletedTenant};
 
@@ -69,6 +71,7 @@ async fn purge_deleted_branch(
     State(controller): State<Shared>,
     on: OnBranch,
     Path(DeletedId { id }): Path<DeletedId>,
+    _: Body<NoFields>,
 ) -> Reply<Deletion> {
     let purge = || controller.branches.purge_deleted(on.path(), &id, on.call.request);
     controller.rows.answer(on.call.request, purge).await?;
@@ -113,6 +116,7 @@ async fn purge_deleted_tenant(
     Operator(call): Operator,
     Path(named): Path<TenantName>,
     Path(DeletedId { id }): Path<DeletedId>,
+    _: Body<NoFields>,
 ) -> Reply<Deletion> {
     let purge = || controller.tenants.purge_deleted(&named.tenant, &id, call.request);
     controller.rows.answer(call.request, purge).await?;

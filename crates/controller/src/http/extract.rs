@@ -277,10 +277,15 @@ refusing_as_api!(Query);
 /// A JSON body. An empty one stands for an object with no fields.
 pub struct Body<T>(pub T);
 
-impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+/// For a change that takes no body. Fields that come all the same were meant for another.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NoFields {}
+
+impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
     type Rejection = Refusal;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
+    async fn from_request(request: Request, state: &Shared) -> Result<Self, Refusal> {
         let read = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state)).await;
         let bytes = read.map_err(|_| Error::invalid("the body took too long to arrive"))?;
         let bytes = bytes.map_err(Error::invalid)?;

@@ -15,7 +15,6 @@ mod nodes;
 mod replace;
 mod rescue;
 mod storage;
-mod stray_bodies;
 mod tenants;
 mod tokens;
 mod transfers;
@@ -103,7 +102,6 @@ pub fn router(controller: Shared) -> Router {
         .merge(transfers::routes())
         .split_for_parts();
     complete(&mut document);
-    let without_body = stray_bodies::changes_without_body(&document);
     let document = Json(document);
     let wrong_method = async || {
         let refusal = Refusal(Error::invalid("this path does not take that method"));
@@ -111,7 +109,6 @@ pub fn router(controller: Shared) -> Router {
     };
     let confirm = middleware::from_fn_with_state(controller.clone(), confirmation::confirm_changes);
     api.route_layer(confirm)
-        .route_layer(middleware::from_fn_with_state(without_body, stray_bodies::refuse))
         .route_layer(middleware::from_fn(count_waits))
         .route("/openapi.json", get(async move || document))
         .route("/health", get(health))

@@ -14,7 +14,7 @@ use silt_wire::protocol::log;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::extract::{Body, Call, Operator, Path};
+use super::extract::{Body, Call, NoFields, Operator, Path};
 use super::{Reply, Routes, Shared};
 use crate::cluster::placement::check_can_drain;
 use crate::cluster::roster::{Health, Known};
@@ -55,6 +55,7 @@ async fn drain_node(
     State(controller): State<Shared>,
     Operator(call): Operator,
     Path(named): Path<Named>,
+    _: Body<NoFields>,
 ) -> Reply<Node> {
     set_draining(&controller, &call, named.node.parse()?, true).await
 }
@@ -66,6 +67,7 @@ async fn resume_node(
     State(controller): State<Shared>,
     Operator(call): Operator,
     Path(named): Path<Named>,
+    _: Body<NoFields>,
 ) -> Reply<Node> {
     set_draining(&controller, &call, named.node.parse()?, false).await
 }
@@ -79,6 +81,7 @@ async fn vouch_for_node(
     State(controller): State<Shared>,
     Operator(call): Operator,
     Path(named): Path<Named>,
+    _: Body<NoFields>,
 ) -> Reply<Node> {
     let name = named.node.parse()?;
     let node = controller.nodes.roster().get(name).cloned();
@@ -141,6 +144,7 @@ async fn remove_node(
     State(controller): State<Shared>,
     Operator(call): Operator,
     Path(named): Path<Named>,
+    _: Body<NoFields>,
 ) -> Reply<Done> {
     let name = named.node.parse()?;
     let remove = || async {

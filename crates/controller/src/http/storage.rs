@@ -8,7 +8,7 @@ use silt_base::{Error, Result};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::extract::{BranchName, OnBranch, OnTenant, Path, Query, TenantName};
+use super::extract::{Body, BranchName, NoFields, OnBranch, OnTenant, Path, Query, TenantName};
 use super::{Reply, Routes, Shared};
 use crate::rows::Timeline;
 
@@ -48,7 +48,11 @@ async fn get_page(
 /// Has every shard upload a branch up to its head, without waiting for that to be due.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/upload", tag = "storage",
     params(TenantName, BranchName), responses((status = OK, body = Uploaded)))]
-async fn upload_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Uploaded> {
+async fn upload_branch(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    _: Body<NoFields>,
+) -> Reply<Uploaded> {
     on.call.caller.require_operator()?;
     let timeline = controller.branches.timeline(on.path()).await?;
     Ok(Json(upload(&controller, &timeline).await?))
@@ -57,7 +61,11 @@ async fn upload_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<
 /// Uploads and cleans a branch and its ancestors, without waiting for that to be due.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/cleanup", tag = "storage",
     params(TenantName, BranchName), responses((status = OK, body = Cleaned)))]
-async fn clean_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Cleaned> {
+async fn clean_branch(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    _: Body<NoFields>,
+) -> Reply<Cleaned> {
     on.call.caller.require_operator()?;
     let timeline = controller.branches.timeline(on.path()).await?;
     let mut own = None;
@@ -82,7 +90,11 @@ async fn get_cleanup(State(controller): State<Shared>, on: OnBranch) -> Reply<Cl
 /// It returns once they have begun.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/warm", tag = "storage",
     params(TenantName, BranchName), responses((status = OK, body = Residency)))]
-async fn warm_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Residency> {
+async fn warm_branch(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    _: Body<NoFields>,
+) -> Reply<Residency> {
     on.call.caller.require_operator()?;
     let timeline = controller.branches.timeline(on.path()).await?;
     let lineage = controller.history.ancestry(&timeline).await?.lineage();

@@ -8,7 +8,7 @@ use silt_api::{
 };
 use utoipa_axum::routes;
 
-use super::extract::{Body, OnTenant, Operator, Path, Query, TenantName};
+use super::extract::{Body, NoFields, OnTenant, Operator, Path, Query, TenantName};
 use super::{Reply, Routes, Shared, list};
 use crate::rows::{self, Sanitized};
 use crate::tenants::Origin;
@@ -87,6 +87,7 @@ async fn delete_tenant(
     Operator(call): Operator,
     Path(named): Path<TenantName>,
     Query(query): Query<DeleteQuery>,
+    _: Body<NoFields>,
 ) -> Reply<Deletion> {
     let request = call.request.with_body(&query);
     let delete = || controller.tenants.delete(&named.tenant, query.purge, request);
@@ -119,7 +120,11 @@ async fn get_storage(State(controller): State<Shared>, on: OnTenant) -> Reply<St
 /// Checks that every object that a tenant's branches can reach exists and is intact.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/scrub", tag = "tenants", params(TenantName),
     responses((status = OK, body = Scrub)))]
-async fn scrub_tenant(State(controller): State<Shared>, on: OnTenant) -> Reply<Scrub> {
+async fn scrub_tenant(
+    State(controller): State<Shared>,
+    on: OnTenant,
+    _: Body<NoFields>,
+) -> Reply<Scrub> {
     on.call.caller.require_operator()?;
     Ok(Json(controller.inspector.scrub(&on.tenant).await?))
 }
@@ -127,7 +132,11 @@ async fn scrub_tenant(State(controller): State<Shared>, on: OnTenant) -> Reply<S
 /// Drops a tenant from the caches of compute hosts and page servers, as if it had long been idle.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/evict", tag = "tenants", params(TenantName),
     responses((status = OK, body = Done)))]
-async fn evict_tenant(State(controller): State<Shared>, on: OnTenant) -> Reply<Done> {
+async fn evict_tenant(
+    State(controller): State<Shared>,
+    on: OnTenant,
+    _: Body<NoFields>,
+) -> Reply<Done> {
     on.call.caller.require_operator()?;
     // Hosts first, since their fills would bring it back to page servers.
     controller.computes.evict(on.tenant.facts.id).await?;

@@ -7,7 +7,7 @@ use silt_api::{CreateToken, Done, List, ListQuery, Token};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::extract::{Body, Operator, Path, Query};
+use super::extract::{Body, NoFields, Operator, Path, Query};
 use super::{Reply, Routes, Shared, list};
 use crate::branches::BranchPath;
 use crate::rows;
@@ -72,6 +72,7 @@ async fn revoke_token(
     State(controller): State<Shared>,
     Operator(call): Operator,
     Path(named): Path<Named>,
+    _: Body<NoFields>,
 ) -> Reply<Done> {
     controller.tokens.revoke(named.id.parse()?, call.request).await?;
     Ok(Json(Done {}))

@@ -78,7 +78,7 @@ async fn no_operation_lets_a_forks_only_token_change_or_open_another_branch() {
                 "restore" => json!({ "at": at }),
                 "replace" => json!({ "with": "main" }),
                 "sanitized" => json!({ "timeline": staging.timeline, "has_changed": true }),
-                "{branch}" => json!({ "ttl_seconds": 1 }),
+                "{branch}" if method == "patch" => json!({ "ttl_seconds": 1 }),
                 "branches" if method == "post" => continue,
                 _ => json!({}),
             };

@@ -1,7 +1,7 @@
 //! Requests that take no body, and requests about nodes that come again.
 
 use reqwest::{Method, StatusCode};
-use serde_json::json;
+use serde_json::{Value, json};
 use silt_testkit::{Cluster, until};
 
 use super::Shop;
@@ -45,11 +45,23 @@ async fn a_change_that_takes_no_body_refuses_one_with_fields() {
     let shop = Shop::start().await;
     shop.fork("work", "main", None).await.unwrap();
     let meant_for_a_restore = json!({"at": shop.write("work", 1).await, "keep_as": "old"});
-    for (method, action) in [(Method::POST, "/reset"), (Method::DELETE, "")] {
-        let path = format!("tenants/shop/branches/work{action}");
-        let status = ask(&shop.cluster, method, &path, &meant_for_a_restore.to_string()).await;
-        assert_eq!((status, &*shop.steps("work").await), (StatusCode::BAD_REQUEST, "1"));
+    let document = shop.send("", Method::GET, "/openapi.json", json!({})).await.1;
+    let document: Value = serde_json::from_str(&document).unwrap();
+    let mut changes = 0;
+    for (path, methods) in document["paths"].as_object().unwrap() {
+        let path = path.replace("/v1/", "").replace("{tenant}", "shop").replace("{branch}", "work");
+        let path = path.replace("{node}", "acceptor-1");
+        for (method, operation) in methods.as_object().unwrap() {
+            if method != "get" && operation["requestBody"].is_null() {
+                let (method, body) = (method.to_uppercase(), meant_for_a_restore.to_string());
+                let status = ask(&shop.cluster, method.parse().unwrap(), &path, &body).await;
+                assert_eq!(status, StatusCode::BAD_REQUEST, "{method} {path}");
+                changes += 1;
+            }
+        }
     }
+    assert!(changes > 10);
+    assert_eq!(shop.steps("work").await, "1");
     let status = ask(&shop.cluster, Method::POST, "tenants/shop/branches/work/reset", "{}").await;
     assert_eq!((status, &*shop.steps("work").await), (StatusCode::OK, ""));
 }
