@@ -88,7 +88,7 @@ mod tests {
         wake("admin.shop.fork").unwrap();
     }
 
-    /// An open bug: see docs/known-issues.md.
+    /// An open bug: see the README's known issues.
     #[test]
     #[should_panic(expected = "too many requests in progress")]
     fn many_tenants_together_lock_no_other_out() {

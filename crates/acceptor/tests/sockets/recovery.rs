@@ -177,7 +177,7 @@ async fn a_machine_that_goes_back_together_with_its_memory_loses_no_commit() {
 }
 
 /// Both that answer are just as they would be if the process had only been stopped meanwhile, and
-/// then they carry on without the third. See docs/known-issues.md.
+/// then they carry on without the third. A known issue: see the README.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a commit is lost")]
 async fn a_machine_that_goes_back_and_leaves_no_trace_in_its_clock_loses_no_commit() {

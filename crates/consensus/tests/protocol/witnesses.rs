@@ -357,7 +357,7 @@ fn no_old_catalog_is_confirmed() {
     assert_eq!(events, [WITHOUT_STORE, BY_WITNESSES, BY_COPY, UNHEARD, REFUSED].into());
 }
 
-/// See docs/known-issues.md.
+/// A known issue: see the README.
 #[test]
 #[should_panic(expected = "an old catalog was confirmed")]
 fn a_put_that_is_held_up_through_a_restore_confirms_nothing() {

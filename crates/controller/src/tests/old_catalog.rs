@@ -275,7 +275,7 @@ async fn first_members_that_only_exist_let_no_writer_start() {
     announce().await.unwrap();
 }
 
-/// An open bug: see docs/known-issues.md.
+/// An open bug: see the README's known issues.
 #[tokio::test]
 #[should_panic(expected = "it stays")]
 async fn first_members_that_are_put_after_a_reclaim_are_deleted() {

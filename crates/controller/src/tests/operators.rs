@@ -36,7 +36,7 @@ async fn a_mistyped_host_or_boot_is_not_declared_off() {
     }
 }
 
-/// See docs/known-issues.md.
+/// A known issue: see the README.
 #[tokio::test]
 #[should_panic(expected = "an object is not counted")]
 async fn deleted_names_hide_no_stored_bytes_in_a_bucket_with_versioning() {

@@ -192,7 +192,7 @@ async fn a_put_that_meets_its_own_first_attempt_succeeds() {
     assert_eq!(put(&objects, PutMode::Create).await, Ok(()));
 }
 
-/// An open bug: see docs/known-issues.md.
+/// An open bug: see the README's known issues.
 #[tokio::test]
 #[should_panic(expected = "a confirmed put is lost")]
 async fn an_endpoint_that_alternates_between_two_servers_loses_nothing() {
@@ -201,7 +201,7 @@ async fn an_endpoint_that_alternates_between_two_servers_loses_nothing() {
     assert!(!is_confirmed || endpoint.holds("ours").await, "a confirmed put is lost");
 }
 
-/// An open bug: see docs/known-issues.md.
+/// An open bug: see the README's known issues.
 #[tokio::test]
 #[should_panic(expected = "a stored object is denied")]
 async fn an_endpoint_that_leads_elsewhere_for_one_listing_hides_nothing() {

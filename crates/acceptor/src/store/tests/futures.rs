@@ -96,7 +96,7 @@ fn a_mark_of_an_earlier_release_exposes_an_old_copy_and_no_other() {
     assert!(!upgraded.store.is_exposed_by(mark));
 }
 
-/// See docs/known-issues.md.
+/// A known issue: see the README.
 #[test]
 #[should_panic(expected = "the disk passes for current")]
 fn a_late_peer_exposes_a_disk_that_has_outrun_it_and_restarted() {

@@ -107,7 +107,7 @@ fn an_acceptor_whose_replies_take_under_two_seconds_counts() {
     ask_over_a_slow_link_without_the_third(Duration::from_millis(1900));
 }
 
-/// See docs/known-issues.md.
+/// A known issue: see the README.
 #[test]
 #[should_panic(expected = "a slow acceptor does not count")]
 fn an_acceptor_whose_replies_take_over_two_seconds_counts() {
@@ -137,7 +137,7 @@ fn a_resumed_writer_stops_when_acceptors_have_more_of_its_term() {
     assert_eq!(proposer.saved(), start);
 }
 
-/// See docs/known-issues.md.
+/// A known issue: see the README.
 #[test]
 #[should_panic(expected = "committed log was overwritten")]
 fn a_resumed_writer_that_writes_more_than_it_forgot_loses_no_commit() {

@@ -112,7 +112,7 @@ fn a_head_counts_no_copy_from_before_a_move_beside_a_newcomers_copy() {
     [false, true].into_iter().for_each(ask_for_a_head_across_a_move);
 }
 
-/// See docs/known-issues.md.
+/// A known issue: see the README.
 #[test]
 #[should_panic(expected = "two intact disks give no head")]
 fn a_reboot_beside_a_lost_disk_needs_no_operator() {

@@ -219,7 +219,7 @@ async fn a_slow_controller_refuses_an_expired_token() {
     ask(&valid).await.unwrap();
 }
 
-/// An open bug: see docs/known-issues.md.
+/// An open bug: see the README's known issues.
 #[tokio::test]
 #[should_panic(expected = "the expired token works")]
 async fn a_slow_controller_that_has_read_no_other_clock_refuses_an_expired_token() {

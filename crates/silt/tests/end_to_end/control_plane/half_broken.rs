@@ -87,7 +87,7 @@ async fn a_host_whose_disk_hangs_loses_its_sessions_and_its_branch_moves() {
     assert_ne!(host().await, sick);
 }
 
-/// An open bug: see docs/known-issues.md.
+/// An open bug: see the README's known issues.
 #[tokio::test]
 #[should_panic(expected = "the branch does not wake")]
 async fn a_branch_whose_compute_ends_on_a_host_that_only_gateways_reach_wakes_on_another() {

@@ -107,7 +107,7 @@ async fn a_stand_in_is_refused_once_a_controller_starts_but_not_an_empty_volume_
     ledger.check(&cluster).await;
 }
 
-/// The volume is lost, and the operator means to go on without one. See docs/known-issues.md.
+/// The volume is lost, and the operator means to go on without one. See the README.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "it is taken for a stand-in")]
 async fn an_empty_directory_that_is_meant_to_replace_a_volume_is_let_in_needs_root() {

@@ -41,7 +41,7 @@ async fn a_new_password_fences_a_writer_that_no_controller_reaches() {
     assert_eq!((has_written, has_logged_in), (false, false));
 }
 
-/// An open bug: see docs/known-issues.md.
+/// An open bug: see the README's known issues.
 #[tokio::test]
 #[should_panic(expected = "the old password opens the past")]
 async fn a_new_password_closes_a_read_only_compute_that_no_controller_reaches() {

@@ -186,7 +186,7 @@ async fn a_main_gives_way_if_every_host_is_short_of_memory() {
     );
 }
 
-/// See docs/known-issues.md.
+/// A known issue: see the README.
 #[tokio::test]
 #[should_panic(expected = "they displace each other in turn")]
 async fn two_mains_that_each_fill_the_only_host_do_not_displace_each_other_in_turn() {
