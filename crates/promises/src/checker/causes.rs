@@ -55,6 +55,7 @@ impl<'a> Causes<'a> {
             let is_peer = |node: &String| node.starts_with(ACCEPTORS) && fault.nodes != [&**node];
             let strikes_a_peer = |&other: &&Fault| {
                 !std::ptr::eq(other, fault)
+                    && ![fault, other].iter().all(|it| ORDERLY.contains(&it.kind))
                     && is_near(other.span, Span { start, end })
                     && other.nodes.iter().any(is_peer)
             };

@@ -20,7 +20,7 @@ fn could_crash() -> [Vec<Fault>; 5] {
     ]
 }
 
-fn could_not_crash() -> [Vec<Fault>; 7] {
+fn could_not_crash() -> [Vec<Fault>; 8] {
     [
         vec![],
         vec![on(Kill, "acceptor-1"), on(Pause, "acceptor-1"), on(Kill, "pageserver-1")],
@@ -28,6 +28,7 @@ fn could_not_crash() -> [Vec<Fault>; 7] {
         vec![on(CutFromHosts, "controller-1")],
         vec![on(Kill, "gateway-1")],
         vec![on(Retirement, HOST)],
+        vec![on(RollingRestart, "acceptor-1"), on(RollingRestart, "acceptor-2")],
         vec![on(RollingRestart, HOST), always(Starvation)],
     ]
 }
