@@ -74,9 +74,13 @@ impl Branches {
             if Receipt::find(&transaction, request).await?.is_some() {
                 return Ok(());
             }
-            let deleted = transaction.get(key).await?.ok_or_else(|| {
-                Error::not_found(format_args!("there is no deleted branch {path} with that id"))
-            })?;
+            let Some(deleted) = transaction.get(key).await? else {
+                // A forks-only token gets one answer for all that is not its own.
+                request.caller.require_whole_tenant()?;
+                return Err(Error::not_found(format_args!(
+                    "there is no deleted branch {path} with that id"
+                )));
+            };
             transaction.put(&Receipt::new(request));
             purge(&transaction, &deleted, Some(request.caller)).await
         });

@@ -12,9 +12,7 @@ use silt_base::{Error, ImageId};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::extract::{
-    self, Body, BranchName, NoFields, OnBranch, Operator, Path, Query, TenantName,
-};
+use super::extract::{self, BranchName, NoFields, OnBranch, Operator, Path, Query, TenantName};
 use super::{Refusal, Reply, Routes, Shared, tenants};
 
 pub fn routes() -> Routes {
@@ -60,7 +58,7 @@ async fn resume_import(
     State(controller): State<Shared>,
     _: Operator,
     Path(ImportName { id }): Path<ImportName>,
-    _: Body<NoFields>,
+    _: extract::Body<NoFields>,
 ) -> Reply<PendingImport> {
     Ok(Json(controller.transfers.resume_import(id).await?))
 }
@@ -102,7 +100,7 @@ async fn cancel_import(
     State(controller): State<Shared>,
     _: Operator,
     Path(ImportName { id }): Path<ImportName>,
-    _: Body<NoFields>,
+    _: extract::Body<NoFields>,
 ) -> Reply<Done> {
     controller.transfers.cancel_import(id).await;
     Ok(Json(Done {}))

@@ -134,8 +134,8 @@ async fn the_repeat_of_a_purge_by_name_that_was_cut_short_spares_the_next_of_tha
     let Controller { branches, tenants, rows, .. } = &fixture.controller;
     let (path, purge) = (fixture.path("work"), request());
     fixture.fork("work").await;
-    let has_begun =
-        async || rows.get(&path.key()).await.unwrap().is_none_or(|it| it.change.is_some());
+    let key = Branch::at(fixture.tenant.facts.id, "work");
+    let has_begun = async || rows.get(&key).await.unwrap().is_none_or(|it| it.change.is_some());
     cut_short(branches.delete(path, true, purge), has_begun).await;
     branches.finish_change(fixture.tenant.facts.id, "work").await.unwrap();
     fixture.fork("work").await;

@@ -15,7 +15,13 @@ impl Shop {
     }
 
     /// The status and the text of the reply. All requests have the same idempotency key.
-    async fn send(&self, token: &str, method: Method, path: &str, body: Value) -> (u16, String) {
+    pub(super) async fn send(
+        &self,
+        token: &str,
+        method: Method,
+        path: &str,
+        body: Value,
+    ) -> (u16, String) {
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
         let request = http.request(method, format!("{}{path}", self.cluster.api_url().await));
         let request = request.bearer_auth(token).header(IDEMPOTENCY_KEY, "same").json(&body);
