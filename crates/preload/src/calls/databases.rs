@@ -6,7 +6,8 @@
 //! touches no page, and the database's lock keeps out all others.
 //!
 //! A move also removes a directory: its copy if it fails, which Postgres does not log, and else the
-//! old one, whose record it does not flush. The library logs and flushes both removals.
+//! old one, whose record it does not flush. Nor does it flush that of a failed `CREATE DATABASE`.
+//! The library logs and flushes all these removals.
 //!
 //! Postgres may leave these functions by `longjmp`, so their callers have nothing to drop.
 
@@ -58,7 +59,7 @@ pub unsafe fn before_listing(path: &str) {
 }
 
 pub unsafe fn after_removing(path: &str) {
-    if RUNNING.get() == Command::Move
+    if matches!(RUNNING.get(), Command::Create | Command::Move)
         && let Some(directory) = DatabaseDirectory::parse(path)
     {
         unsafe { databases::log_removal(directory) };

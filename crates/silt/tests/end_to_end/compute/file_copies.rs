@@ -84,3 +84,20 @@ async fn a_move_that_has_returned_leaves_no_old_files_after_a_crash() {
     admin.execute("ALTER DATABASE orders SET TABLESPACE pg_default").await;
     assert_eq!(admin.try_rows("DROP TABLESPACE space").await, Ok(Vec::new()));
 }
+
+#[tokio::test]
+async fn a_creation_that_has_failed_leaves_no_copy_in_a_fork() {
+    let (cluster, admin) = with_a_database_to_move().await;
+    let template = connect(&cluster, "shop/main", "orders").await;
+    let lose_a_file =
+        "CREATE TABLE lost (); UPDATE pg_class SET relfilenode = 999999 WHERE relname = 'lost'";
+    template.execute(lose_a_file).await;
+    let create = "CREATE DATABASE copy TEMPLATE orders TABLESPACE space STRATEGY wal_log";
+    let refusal = template.try_rows(create).await.unwrap_err();
+    assert!(refusal.contains("999999"), "{refusal}");
+
+    cluster.silt("branch create shop/fork").await;
+    for session in [cluster.connect("shop/fork --admin").await, admin] {
+        assert_eq!(session.try_rows("DROP TABLESPACE space").await, Ok(Vec::new()));
+    }
+}
