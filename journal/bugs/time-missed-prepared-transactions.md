@@ -16,3 +16,5 @@ without it, and not refused. In WAL of 0.1, which has no stamps, a time still me
 **Cost.** Two small scans for each lookup of a time, and one for each halving of the WAL since the commit if they differ or that commit is no longer kept. No round trip is added.
 
 **Test.** `a_time_has_the_transactions_that_were_prepared_then`.
+
+**Since then,** [the lookup finds the last such record itself](time-went-back-across-a-rollback.md), so it no longer bisects, or overlooks a brief transaction.

@@ -98,9 +98,17 @@ impl Reads {
         let all = target.eldest().start..=head;
         match moment {
             Moment::Position(_) => Ok(history::last_record(store, moment.bound(head)).await?.end),
-            Moment::LastCommit => history::last_outcome(store, all).await,
+            Moment::LastCommit => {
+                history::last_outcome(store, all, |keys| self.last_change(target, keys, head)).await
+            }
             Moment::HostTime(time) => silt_postgres::legacy::position_at(store, time, all).await,
         }
+    }
+
+    async fn last_change(&self, target: &Target, range: KeyRange, at: Lsn) -> Result<Lsn> {
+        let range = &range;
+        let search = |layers: Timeline| async move { layers.last_change(range.clone(), at).await };
+        self.when_ingested(target, at, KEYS_PER_SCAN_MAX, search).await
     }
 
     /// The layers refuse to read what they lack, in the timeline or in an ancestor. So a read is

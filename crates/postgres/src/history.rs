@@ -2,12 +2,11 @@
 
 use std::ops::RangeInclusive;
 
-use silt_base::{ErrorKind, Key, Lsn, Result};
+use silt_base::{ErrorKind, KeyRange, Lsn, Result};
 
-use crate::directory::prepared_transactions;
-use crate::state::{self, LastRecord, LatestCommit};
+use crate::state::{self, LastRecord, LatestCommit, Running};
 use crate::wal::Boundary;
-use crate::{Store, legacy};
+use crate::{Store, key, legacy};
 
 /// The last record that lies wholly before `at`.
 pub async fn last_record(store: &impl Store, at: Lsn) -> Result<Boundary> {
@@ -19,45 +18,32 @@ pub async fn fingerprint(store: &impl Store, at: Lsn) -> Result<Option<u32>> {
     Ok(state::read::<LastRecord>(store, at).await?.fingerprint.map(u32::from))
 }
 
-/// The position that stands for the end of `range`: it has the same commits, and the same
-/// transactions are prepared. That is the end of the last commit record, or of a later `PREPARE` or
-/// `ROLLBACK PREPARED`. It may no longer be kept.
+/// The end of the last commit, `PREPARE` or `ROLLBACK PREPARED` by the end of `range`. It may no
+/// longer be kept. `last_change` tells where any of some keys was last written or erased by then.
 ///
 /// Postgres's own recovery to a time goes on until the next commit. That replays what the next
 /// transaction did outside MVCC, such as `DROP DATABASE` or `setval`, so a time stops here instead.
-pub async fn last_outcome(store: &impl Store, range: RangeInclusive<Lsn>) -> Result<Lsn> {
-    let mut high = *range.end();
+pub async fn last_outcome<F: Future<Output = Result<Lsn>>>(
+    store: &impl Store,
+    range: RangeInclusive<Lsn>,
+    last_change: impl Fn(KeyRange) -> F,
+) -> Result<Lsn> {
+    let end = *range.end();
     let commit = last_commit(store, range).await?;
-    if commit >= high {
+    if commit >= end {
         return Ok(commit);
     }
-    let (at_commit, wanted) =
-        futures::try_join!(prepared_if_kept(store, commit), prepared_if_kept(store, high))?;
-    if at_commit == wanted {
-        return Ok(commit);
-    }
-    // The wanted transactions are prepared at `high`. At `low` others are, or it is not kept.
-    let (mut low, mut has_changed) = (commit, at_commit.is_some());
-    while high.since(low) > 1 {
-        let middle = low + high.since(low) / 2;
-        match prepared_if_kept(store, middle).await? {
-            found if found == wanted => high = middle,
-            found => (low, has_changed) = (middle, has_changed || found.is_some()),
-        }
-    }
-    if has_changed { Ok(last_record(store, high).await?.end) } else { Ok(commit) }
-}
-
-async fn prepared_if_kept(store: &impl Store, at: Lsn) -> Result<Option<Vec<Key>>> {
-    let prepared = async {
-        let (running, next_xid) =
-            futures::try_join!(state::read_if_present(store, at), state::read(store, at))?;
-        prepared_transactions(store, at, running, next_xid).await
+    let unended = match state::read_if_present::<Running>(store, commit).await {
+        Ok(Some(running)) => running.candidates(state::read(store, end).await?),
+        Err(error) if error.kind() != ErrorKind::NotKept => return Err(error),
+        _ => vec![0..=u32::MAX],
     };
-    match prepared.await {
-        Err(error) if error.kind() == ErrorKind::NotKept => Ok(None),
-        prepared => Ok(Some(prepared?.into_iter().map(|(key, _)| key).collect())),
+    let mut last = commit;
+    for xids in unended {
+        let keys = key::prepared(*xids.start())..=key::prepared(*xids.end());
+        last = last.max(last_change(keys).await?);
     }
+    Ok(last)
 }
 
 /// The end of the last commit record that ends by the end of `range`. It may no longer be kept.

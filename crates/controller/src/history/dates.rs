@@ -96,8 +96,7 @@ impl History {
             return Err(ancestry.not_kept(format_args!("history does not go back to {time}")));
         }
         match self.locate(timeline, Moment::LastCommit, most).await? {
-            // A `ROLLBACK PREPARED` can lead back to a position before its `PREPARE`.
-            latest if latest <= least && (is_undated || latest >= commit) => Ok(commit),
+            latest if latest <= least => Ok(commit),
             latest => Err(wrong_clock(time, latest)),
         }
     }

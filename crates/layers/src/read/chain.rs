@@ -160,7 +160,8 @@ impl Chain {
             }
             value = Some(replayed);
         }
-        Ok(Read { value, version, records_replayed, layers_visited })
+        let erased_at = self.erased_at.filter(|_| value.is_none());
+        Ok(Read { value, version, erased_at, records_replayed, layers_visited })
     }
 }
 

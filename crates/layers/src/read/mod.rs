@@ -32,6 +32,8 @@ pub struct Read {
     pub value: Option<Bytes>,
     /// The position of the version that was read, or zero if the key is absent.
     pub version: Lsn,
+    /// Where an absent key was erased, unless garbage collection has dropped all trace of that.
+    pub erased_at: Option<Lsn>,
     pub records_replayed: u32,
     /// The memtables and layers in which the read looked at the key's versions.
     pub layers_visited: u32,

@@ -47,6 +47,21 @@ impl Core {
         Ok(found)
     }
 
+    pub async fn last_change(self: &Arc<Self>, range: KeyRange, at: Lsn) -> Result<Lsn> {
+        let (mut last, mut next) = (Lsn::ZERO, Some(*range.start()));
+        while let Some(first) = next.filter(|first| first <= range.end()) {
+            let list =
+                |parts: &mut Parts| self.candidates(first..=*range.end(), at, KEYS_AT_ONCE, parts);
+            let keys = Parts::new(&self.shared.cache).complete(list).await?;
+            for read in self.get_many(&keys, at, Reuse::Likely).await? {
+                last = last.max(read.erased_at.unwrap_or(read.version));
+            }
+            next = keys.get(KEYS_AT_ONCE - 1).copied().and_then(Key::successor);
+            tokio::task::consume_budget().await;
+        }
+        Ok(last)
+    }
+
     fn candidates(
         self: &Arc<Self>,
         range: KeyRange,

@@ -188,6 +188,12 @@ impl Timeline {
         self.core.changes(after, upto, ranges_max).await
     }
 
+    /// Where one of this shard's keys in `range` was last written or erased by `at`, or zero. It may
+    /// overlook a key that is absent at every LSN still kept.
+    pub async fn last_change(&self, range: KeyRange, at: Lsn) -> Result<Lsn> {
+        self.core.last_change(range, at).await
+    }
+
     /// This shard's first `limit` live keys in `range`, with their values.
     pub async fn scan(&self, range: KeyRange, at: Lsn, limit: usize) -> Result<Vec<(Key, Bytes)>> {
         self.core.scan(range, at, limit).await

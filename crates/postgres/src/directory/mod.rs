@@ -14,6 +14,5 @@ pub use self::export::Export;
 pub use self::forks::{StoredFork, is_index, is_system, written_blocks};
 pub use self::path::{CONTROL_FILE, RelationPath, VERSION_FILE};
 pub use self::settings::superuser_options;
-pub(crate) use self::snapshot::prepared_transactions;
 pub use self::snapshot::{LOADED_DIRECTORIES_MAX, Listing, PagedFile, Snapshot};
 pub use self::stop_log::StopLog;

@@ -148,7 +148,7 @@ impl Snapshot {
 
 /// A scan passes over every key that was erased in the history that is kept, so it is confined to
 /// the transactions that may not have ended.
-pub(crate) async fn prepared_transactions(
+async fn prepared_transactions(
     store: &impl Store,
     at: Lsn,
     running: Option<Running>,
