@@ -167,6 +167,18 @@ impl PageClient {
         Ok(positions.into_iter().min().unwrap_or_default())
     }
 
+    /// Has each shard that has followed the writer's log read on. It asks one server of each, once.
+    /// Returns whether all have answered.
+    pub async fn wake_followers(&self) -> bool {
+        let wake = async |shard: &ShardRoute| {
+            let (server, subject) = shard.first_choice()?;
+            server.with_timeout(self.deadline).ingested(subject).await
+        };
+        let wakes = Vec::from_iter(self.shards.iter().map(|shard| wake(shard)));
+        let answers = futures::future::join_all(wakes).await;
+        !answers.iter().any(|it| it.as_ref().is_err_and(Error::is_retryable))
+    }
+
     /// The end of the last whole record at or before both `moment` and `head`, a saved position.
     pub async fn resolve(&self, moment: Moment, head: Lsn) -> Result<Lsn> {
         self.shards[0].call(Resolve { moment, head }, self.deadline).await

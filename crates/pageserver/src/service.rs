@@ -259,8 +259,18 @@ impl Service for PageServer {
     }
 
     async fn ingested(&self, caller: &Principal, subject: Subject) -> Result<Option<Lsn>> {
-        let target = Target::to_manage(caller, subject)?;
+        let target = match caller {
+            Principal::Compute { access: silt_wire::Access::Write, .. } => {
+                Target::to_read(caller, subject, Lsn::MAX)?
+            }
+            _ => Target::to_manage(caller, subject)?,
+        };
         let resident = self.open_timelines.find(&target, &target.lineage().timeline);
+        if let Some(resident) = &resident
+            && target.is_for_compute
+        {
+            resident.feed.wake_follower();
+        }
         Ok(resident.map(|resident| resident.layers.ingested()))
     }
 

@@ -4,9 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use silt_base::Lsn;
+use silt_base::{Lsn, planted};
 use silt_log_client::Writer;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Storage;
 use super::pace::Pace;
@@ -30,9 +30,36 @@ struct Follower {
     pace: Pace,
 }
 
+pub async fn follow(storage: Arc<Storage>, wal: Arc<Wal>, writer: Writer, options: Arc<Options>) {
+    tokio::select! {
+        () = announce(storage.clone(), writer.clone()) => {}
+        () = ask_for_ingest(storage, wal, writer, options) => {}
+    }
+}
+
+/// A page server stops reading a log that is quiet, but its copy is what a rescue may have to use.
+async fn announce(storage: Arc<Storage>, writer: Writer) {
+    let (client, mut announced) = (storage.client.with_deadline(SILENCE_MAX), storage.started_at);
+    loop {
+        sleep(FOLLOW_INTERVAL).await;
+        let saved = writer.saved();
+        if saved > announced
+            && !planted::is_on("writers-are-silent")
+            && client.wake_followers().await
+        {
+            announced = saved;
+        }
+    }
+}
+
 /// Asks for no ingest until an eviction needs it, the floor is old or there is much WAL. So a brief
 /// branch causes none.
-pub async fn follow(storage: Arc<Storage>, wal: Arc<Wal>, writer: Writer, options: Arc<Options>) {
+async fn ask_for_ingest(
+    storage: Arc<Storage>,
+    wal: Arc<Wal>,
+    writer: Writer,
+    options: Arc<Options>,
+) {
     let (start, mut wanted) = (storage.started_at, storage.wanted_floor.subscribe());
     let (floor_raised_at, pace) = (Instant::now(), Pace::new(options.ingest_lag_max));
     let mut follower =

@@ -142,6 +142,11 @@ impl Feed {
         Ok(())
     }
 
+    /// Ends a follower's sleep, but starts none.
+    pub fn wake_follower(&self) {
+        self.is_awaited.notify_one();
+    }
+
     /// The nearest position that some call waits for, or zero. It is not the furthest, so that a
     /// caller who asks for a position that does not exist hides nobody else's need.
     pub(super) fn wanted(&self) -> Lsn {

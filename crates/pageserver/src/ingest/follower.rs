@@ -17,7 +17,7 @@ use super::decoder::Decoder;
 /// commit would wake it, and an acceptor for it.
 const REST: Duration = Duration::from_millis(10);
 /// After this long without log or a call, it asks nothing until the next call. A writer makes one
-/// whenever it wants its WAL ingested, and most timelines in memory have no writer.
+/// whenever it has saved more, and most timelines in memory have no writer.
 const QUIET_MAX: Duration = Duration::from_secs(5);
 const PAUSE_MIN: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);

@@ -187,6 +187,8 @@ crate::service! {
 
     /// How far the server has ingested the subject's own timeline, or `None` if that is not in its
     /// memory. Opens nothing, so it evicts no other timeline's WAL that is not uploaded.
+    ///
+    /// A writer's call also wakes a follower that sleeps. Silt 0.2, whose followers do not, denies it.
     fn ingested(subject: Subject) -> Option<Lsn>;
 
     /// Every key of this shard that was written or erased after `after` and up to `upto`, and

@@ -14,6 +14,8 @@ const OWN: Subject = Subject { lineage: None, shard: 0 };
 /// Together they are more than the server has room for, as are the calls.
 const FORKS: [&str; 4] = ["a", "b", "c", "d"];
 const CALLS: usize = 100;
+/// More than a follower goes on without log.
+const QUIET: Duration = Duration::from_secs(7);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tenants_flood_of_reads_and_of_log_starves_no_other() {
@@ -61,12 +63,11 @@ async fn a_tenants_flood_of_reads_and_of_log_starves_no_other() {
     cluster.kill_node(SERVERS[0]).await;
 }
 
-/// A page server that still polled would ingest a brief writer's commit, for which nobody asks.
+/// A page server that still polled would ingest a silent writer's commit, for which nobody asks.
 #[tokio::test]
 async fn a_sleeping_branch_s_acceptors_are_not_polled_until_a_call_waits() {
-    /// More than a follower goes on without log.
-    const QUIET: Duration = Duration::from_secs(7);
     let builder = without_host_cache().arguments("--pageservers 1");
+    let builder = builder.setting("SILT_PLANTED_BUG", "writers-are-silent");
     let cluster = &builder.setting("SILT_LOG_UPLOAD_AGE", "1h").start().await;
     cluster.create_tenant("shop").await.execute("create table marks ()").await;
     cluster.silt("compute stop shop/main").await;
@@ -85,4 +86,21 @@ async fn a_sleeping_branch_s_acceptors_are_not_polled_until_a_call_waits() {
         is_left
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_commit_after_a_quiet_time_reaches_the_page_server_that_followed() {
+    let builder = without_host_cache().arguments("--pageservers 1").setting("SILT_FLOOR_AGE", "1h");
+    let cluster = &builder.setting("SILT_LOG_UPLOAD_AGE", "1h").start().await;
+    cluster.create_tenant("shop").await.execute("create table marks ()").await;
+    cluster.silt("compute stop shop/main").await;
+    let controller = Credentials::of_controller(cluster, "shop").await;
+    let server = controller.server(SERVERS[0]);
+    let main = || Subject { lineage: Some(controller.lineage.clone()), shard: 0 };
+    let session = cluster.connect("shop/main").await;
+    server.ingest(main(), cluster.lsn("shop/main").await, PATIENCE).await.unwrap();
+    tokio::time::sleep(QUIET).await;
+    session.execute("insert into marks default values").await;
+    let head = cluster.lsn("shop/main").await;
+    until("it is ingested", async || server.ingested(main()).await.unwrap() >= Some(head)).await;
 }
