@@ -25,13 +25,13 @@ The host finds the indexes in the stored `pg_class`, and opens no session if the
 - **A B-tree is checked.** The fault hit only words below `pd_lower` that are no line pointers. In a B-tree those are the metapage's, and a deleted page's xid.
   That xid only holds back the page's reuse while scans of the same compute are under way. So it is enough that both roots begin their levels, which takes three reads.
   Rebuilding them too would have held up nearly every branch with unlogged tables, and a primary key or a TOAST index cannot be left invalid.
-- **Any other kind is rebuilt**, before the first client. If that fails it is marked invalid. It stays ready, so a constraint that rests on it is not switched off;
+- **Any other kind is rebuilt**, before the first client. If that fails, or it [calls the tenant's functions](bugs/repair-built-a-wrong-index.md), it is marked invalid. It stays ready, so a constraint that rests on it is not switched off;
   but an exclusion constraint on a damaged hash index can then miss a conflict until its `REINDEX`.
 - **A read-only URL** is a standby, which refuses unlogged tables anyway.
 - **An export** has no Postgres to rebuild with. Refusing it, as for BRIN, would have failed the routine export of every such sleeping branch. It clears `indisvalid` in the pages that it sends.
 
 ## Cost
 
-A branch whose unlogged data 0.2 saved reads each database's `pg_class` at one start, and waits for its rebuilds. So does each fork of that stop. No other start pays.
+A branch whose unlogged data 0.2 saved reads each database's `pg_class` at one start, and waits for its rebuilds. So does each fork of that stop. Some later starts [look for its labels](bugs/killed-repair-left-databases-open.md).
 
 The tests are in `upgrades/unlogged_indexes.rs`.

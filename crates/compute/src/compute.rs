@@ -15,7 +15,7 @@ use silt_log_client::Writer;
 use silt_page_cache::PageCaches;
 use silt_page_client::{PageClient, Servers};
 use silt_postgres::directory::{Access, Boot, Snapshot};
-use silt_postgres::legacy::stale_brin;
+use silt_postgres::legacy::{stale_brin, unlogged_indexes};
 use silt_preload_protocol::PAGE_BYTES;
 use silt_wire::Dialer;
 use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
@@ -64,6 +64,7 @@ struct Origin {
     snapshot: Snapshot,
     boot: Boot,
     has_stale_brin: bool,
+    has_opened_databases: bool,
 }
 
 impl Origin {
@@ -100,12 +101,15 @@ impl Origin {
         let boot = snapshot.boot(access, SystemTime::now());
         storage.hides_brin_summaries = !is_repaired && role.writer().is_none();
         let has_stale_brin = !is_repaired && role.writer().is_some();
+        let has_opened_databases = role.writer().is_some()
+            && unlogged_indexes::has_opened_databases(&storage, &snapshot).await?;
         Ok(Self {
             role,
             storage: Arc::new(storage),
             snapshot: snapshot.for_listings(),
             boot,
             has_stale_brin,
+            has_opened_databases,
         })
     }
 
@@ -140,6 +144,7 @@ pub struct Compute {
     /// How its [`Repair`] ended, if it needs one. No client is admitted before this is set.
     pub repaired: SetOnce<Result<()>>,
     has_stale_brin: bool,
+    has_opened_databases: bool,
     postmaster: Arc<Postmaster>,
     requests: Arc<Requests>,
     allotment: Mutex<Allotment>,
@@ -179,14 +184,15 @@ impl Compute {
     async fn launch(
         spec: &ComputeSpec,
         host: &HostServices,
-        Origin { role, storage, snapshot, boot, has_stale_brin }: Origin,
+        Origin { role, storage, snapshot, boot, has_stale_brin, has_opened_databases }: Origin,
         (postmaster, endpoints): (Postmaster, Endpoints),
         closing: Termination,
     ) -> Result<Self> {
         let (postmaster, tenant) = (Arc::new(postmaster), spec.lineage.tenant);
         let termination = &postmaster.termination;
         let wal = Arc::new(Wal::new(&boot, role, postmaster.control.clone(), termination.clone()));
-        let needs_repair = has_stale_brin || snapshot.doubted_epoch().is_some();
+        let needs_repair =
+            has_stale_brin || has_opened_databases || snapshot.doubted_epoch().is_some();
         let requests = Arc::new(Requests::new(
             storage.clone(),
             wal.clone(),
@@ -210,6 +216,7 @@ impl Compute {
             roles: Roles::default(),
             repaired: SetOnce::new_with((!needs_repair).then_some(Ok(()))),
             has_stale_brin,
+            has_opened_databases,
             storage,
             wal,
             postmaster,
@@ -425,6 +432,9 @@ impl Compute {
 
     async fn repair(self: Arc<Self>) {
         let repair = Repair { name: &self.label, storage: &self.storage, sessions: &self.sessions };
+        if self.has_opened_databases {
+            repair.close_databases().await;
+        }
         let scratch_pages = self.postmaster.control.scratch_limit.load(Relaxed);
         let repairs = repair.run(self.has_stale_brin, &self.requests.snapshot, scratch_pages);
         self.repaired.set(repairs.await).ok();

@@ -13,6 +13,7 @@ use crate::slru::{self, Outcome, Slru};
 use crate::{Fork, Store, state};
 
 pub const PG_CLASS: u32 = 1259;
+pub const PG_SHSECLABEL: u32 = 3592;
 /// The first column of every catalog that is read here.
 pub const OID: Field<u32> = Field::at(0);
 pub const RELAM: Field<u32> = Field::at(84);

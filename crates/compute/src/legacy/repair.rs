@@ -65,6 +65,13 @@ impl Repair<'_> {
         self.execute(CLOSE_DATABASES).await.and(outcome)
     }
 
+    /// Closes those that a crash in the middle of that has left open. No client needs it to succeed.
+    pub async fn close_databases(&self) {
+        if let Err(error) = self.execute(CLOSE_DATABASES).await {
+            tracing::warn!(compute = self.name, %error, "cannot close what a repair has opened");
+        }
+    }
+
     /// The names of the databases with these OIDs.
     pub(super) async fn names(&self, databases: &[u32]) -> Result<Vec<Vec<u8>>> {
         let oids = Vec::from_iter(databases.iter().map(u32::to_string)).join(",");

@@ -18,8 +18,19 @@ pub const STOPS_OF_0_2: &str = "stops-of-0.2";
 /// A repair that was cut short has left such a database open, with a limit of no connections.
 const CLOSED: &str =
     "select from pg_database where oid = any('{$1}') and (not datallowconn or datconnlimit = 0)";
-const BYTES_IF_VALID: &str =
-    "select pg_relation_size(indexrelid) from pg_index where indexrelid = '$1' and indisvalid";
+/// If the index is valid: its size, and whether it calls a function that is neither built in nor in C.
+///
+/// The names in such a function can mean something else in this session than in the tenant's, whose
+/// `search_path` is unknown, and unsafe for a superuser. A rebuild could then leave rows out.
+const DESCRIBE: &str = "select pg_relation_size(indexrelid), exists ( \
+        select from pg_depend \
+        left join pg_operator on (pg_operator.tableoid, pg_operator.oid) = (refclassid, refobjid) \
+        join pg_proc on pg_proc.oid = case refclassid \
+            when 'pg_proc'::regclass then refobjid else oprcode::oid end \
+        join pg_language on pg_language.oid = prolang \
+        where classid = 'pg_class'::regclass and objid = indexrelid \
+            and lanname not in ('internal', 'c')) \
+    from pg_index where indexrelid = '$1' and indisvalid";
 /// Postgres runs an index's expressions as the owner of its table, as it does for autovacuum.
 const REBUILD: &str = "do $$ begin execute 'reindex index ' || '$1'::regclass::text; end $$";
 const INVALIDATE: &str = "update pg_index set indisvalid = false where indexrelid = '$1'";
@@ -64,11 +75,19 @@ impl Repair<'_> {
     }
 
     async fn rebuild_in(&self, database: &[u8], indexes: &[u32], budget: &mut u64) -> Result<()> {
-        let session = self.session(Some(database)).await?;
-        query(&session, LOCK_TIMEOUT).await?;
-        query(&session, STATEMENT_TIMEOUT).await?;
+        let open = async || {
+            let session = self.session(Some(database)).await?;
+            query(&session, LOCK_TIMEOUT).await?;
+            query(&session, STATEMENT_TIMEOUT).await.map(|_| session)
+        };
+        let mut session = open().await?;
         for &index in indexes {
             if let Err(why) = rebuild(&session, index, budget).await {
+                // The failure may have ended the session.
+                if query(&session, "select").await.is_err() {
+                    drop(session);
+                    session = open().await?;
+                }
                 query(&session, &about(INVALIDATE, index)).await?;
                 let (compute, database) = (self.name, &*String::from_utf8_lossy(database));
                 tracing::warn!(compute, database, index, %why, "an unlogged index awaits REINDEX");
@@ -79,10 +98,13 @@ impl Repair<'_> {
 }
 
 async fn rebuild(session: &AdminSession, index: u32, budget: &mut u64) -> Result<()> {
-    let Some(size) = query(session, &about(BYTES_IF_VALID, index)).await?.pop() else {
+    let Some(row) = query(session, &about(DESCRIBE, index)).await?.pop() else {
         return Ok(());
     };
-    let left = budget.checked_sub(column::<i64>(&size, 0)?.unsigned_abs());
+    if column(&row, 1)? {
+        return Err(Error::conflict("its functions may depend on the search path"));
+    }
+    let left = budget.checked_sub(column::<i64>(&row, 0)?.unsigned_abs());
     let left = left.ok_or_else(|| Error::busy("it would crowd the scratch"))?;
     query(session, &about(REBUILD, index)).await?;
     *budget = left;

@@ -25,6 +25,8 @@ pub const LOADED_DIRECTORIES_MAX: usize = 2 * DIRECTORIES_MAX;
 #[derive(Clone, Debug)]
 pub struct Snapshot {
     pub(super) last_record: Boundary,
+    /// Whether any stop so far has saved unlogged relations.
+    pub(super) has_had_marker: bool,
     pub(super) control: Control,
     pub(super) counters: Counters,
     pub(super) next_xid: NextXid,
@@ -93,9 +95,11 @@ impl Snapshot {
         let mut prepared = prepared_transactions(store, at, running, next_xid).await?;
         let stale_prepared = take_aborted(store, at, &mut prepared).await?;
         skeleton.extend(prepared);
+        let has_had_marker = stop.is_some();
         let unlogged_epoch = stop.filter(|it| it.end == last_record.end).map(|it| it.epoch);
         Ok(Self {
             last_record,
+            has_had_marker,
             control,
             counters,
             next_xid,

@@ -42,6 +42,11 @@ impl Snapshot {
             .filter(|&epoch| !is_vouching(self.control.version, self.last_record, epoch))
     }
 
+    /// A repair of those indexes begins only after a marker, and has ended before one that vouches.
+    pub(crate) fn may_be_amid_repair(&self) -> bool {
+        self.has_had_marker && (!self.has_unlogged_data() || self.doubted_epoch().is_some())
+    }
+
     /// For the compute that started from this snapshot, and whose WAL ends at `shutdown`.
     pub fn stop_log(&self, shutdown: Boundary) -> StopLog {
         StopLog {

@@ -6,7 +6,7 @@
 
 use silt_base::{Lsn, Result};
 
-use crate::catalog::{Catalog, LABELLED_CLASS, PG_CLASS, RELAM, relkind};
+use crate::catalog::{Catalog, LABELLED_CLASS, PG_CLASS, PG_SHSECLABEL, RELAM, relkind};
 use crate::key::{self, Database};
 use crate::page::{Page, header};
 pub use crate::redo::brin::map_as_copied as blank_map;
@@ -16,7 +16,6 @@ use crate::{Fork, Store};
 /// The label is on no object, so no dump has it. Only a superuser can write it.
 pub const ADD_LABEL: &str = "insert into pg_shseclabel values (0, 0, 'silt brin', 'repaired')";
 
-const PG_SHSECLABEL: u32 = 3592;
 const BRIN: u32 = 3580;
 /// The file of `pg_am_oid_index`, whose metapage hardly ever changes.
 const QUIET_FILE: u32 = 2652;

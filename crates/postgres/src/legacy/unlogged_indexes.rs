@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 
 use silt_base::{Key, Lsn, Result};
 
-use crate::catalog::{Catalog, OID, PG_CLASS, RELAM, RELFILENODE, relkind};
+use crate::catalog::{Catalog, OID, PG_CLASS, PG_SHSECLABEL, RELAM, RELFILENODE, relkind};
+use crate::directory::Snapshot;
 use crate::key::{self, Database};
 use crate::page::{Field, Page};
 use crate::redo::btree::layout as btree;
@@ -42,6 +43,19 @@ pub async fn suspects(store: &impl Store, at: Lsn, epoch: Lsn) -> Result<Vec<Sus
         }
     }
     Ok(all)
+}
+
+/// Whether a repair of these indexes was cut short after [`crate::image::OPEN_DATABASES`].
+pub async fn has_opened_databases(store: &impl Store, start: &Snapshot) -> Result<bool> {
+    /// `provider` follows two OIDs, and begins with its length.
+    const PROVIDER: &[u8] = b"\x0bsilt";
+    if !start.may_be_amid_repair() {
+        return Ok(false);
+    }
+    let is_ours =
+        |row: &[u8]| row.get(size_of::<[u32; 2]>()..)?.starts_with(PROVIDER).then_some(());
+    let mut shared = Catalog::new(store, start.position(), Database::GLOBAL);
+    Ok(!shared.scan_mapped(PG_SHSECLABEL, is_ours).await?.is_empty())
 }
 
 async fn suspects_in(

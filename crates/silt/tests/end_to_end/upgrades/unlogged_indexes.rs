@@ -85,6 +85,69 @@ async fn those_that_cannot_be_rebuilt_are_invalid() {
 }
 
 #[tokio::test]
+async fn none_is_rebuilt_with_functions_that_depend_on_the_search_path() {
+    let (cluster, _) = saved_by_0_2(
+        "create extension citext; update jobs set note = 'Open';
+        create function is_open(state citext) returns bool immutable language plpgsql
+            as $$ begin return state = 'open'; end $$;
+        create operator ?? (rightarg = citext, function = is_open);
+        create index by_call on jobs using hash (id) where is_open(note::citext);
+        create index by_operator on jobs using hash (id) where ?? note::citext;
+        create index by_type on jobs using hash (id) where note::citext = 'open'",
+    )
+    .await;
+    assert_eq!(connect(&cluster, "main").await.rows(INVALID).await, ["by_call", "by_operator"]);
+}
+
+#[tokio::test]
+async fn a_rebuild_that_ends_its_session_locks_nobody_out() {
+    let (cluster, _) = saved_by_0_2(
+        "create function talk() returns bool immutable language sql as 'select true';
+        create domain loud as int check (talk());
+        create index by_domain on jobs using hash ((id::loud));
+        create or replace function talk() returns bool immutable language plpgsql
+            as $$ begin raise info '%', repeat('x', 2 << 20); raise 'enough'; end $$",
+    )
+    .await;
+    assert_eq!(connect(&cluster, "main").await.rows(INVALID).await, ["by_domain"]);
+    cluster.connect("shop/main").await.execute("select").await;
+}
+
+/// An open bug: see the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "cannot be set aside")]
+async fn a_prepared_drop_locks_nobody_out() {
+    let drop = "begin; drop table jobs; prepare transaction 'holder'";
+    let (cluster, _) = saved_by_0_2(drop).await;
+    connect(&cluster, "main").await;
+    Session::try_connect(&cluster.url("shop/main").await).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_database_that_a_killed_repair_has_opened_is_closed_again() {
+    const SETTINGS: &str = "select count(*) from pg_database
+        where datname = 'app' and not datallowconn and datconnlimit = 7";
+    // The repair waits three seconds for each index.
+    let indexes = "create index on jobs using hash (id);".repeat(20);
+    let lock = "begin; insert into jobs values (0, 0); prepare transaction 'holder'";
+    let cluster = Cluster::builder().setting("SILT_PLANTED_BUG", "stops-of-0.2").start().await;
+    cluster.silt("tenant create shop").await;
+    let session = connect(&cluster, "main").await;
+    for step in [SET_UP, &indexes, lock] {
+        session.execute(step).await;
+    }
+    let url = cluster.url("shop/main --admin").await;
+    let url = silt_api::PostgresUrl::parse(&url).unwrap().with_database("postgres");
+    let close = "alter database app allow_connections false connection limit 7";
+    Session::connect(&url).await.execute(close).await;
+    restart_host(&cluster, "").await;
+
+    assert!(Session::try_connect(&url).await.is_err_and(|it| it.contains("are being repaired")));
+    cluster.silt("compute stop shop/main --kill").await;
+    assert_eq!(Session::connect(&url).await.number(SETTINGS).await, 1);
+}
+
+#[tokio::test]
 async fn neither_a_read_only_url_nor_an_export_uses_them() {
     let (cluster, _) = saved_by_0_2("").await;
     let reader = connect(&cluster, &format!("main --at {}", cluster.lsn("shop/main").await)).await;
