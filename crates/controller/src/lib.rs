@@ -20,6 +20,9 @@
 //! | `migrations`, `legacy` | the cluster version, and what earlier releases stored |
 //! | `rows` | the catalog's tables |
 
+// Proving a background task `Send` descends through nested transactions into etcd's client.
+#![recursion_limit = "256"]
+
 mod admission;
 mod audit_log;
 mod background;
