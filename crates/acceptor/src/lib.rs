@@ -98,7 +98,8 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
     let engine = engine.await?;
     // The threads must not outlive this future, even if it is dropped.
     let _halt = engine.halt_on_drop();
-    let tasks = BackgroundTasks::new(node, options, &engine);
+    let tasks = Arc::new(BackgroundTasks::new(node, options, &engine));
+    server.vouch_through(&tasks);
 
     server.testify_from(&engine);
     let serving = async {
@@ -135,8 +136,9 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
         };
         tokio::try_join!(voting, tasks.use_up_ticket(), working).map(drop)
     };
+    let looking = async { tokio::try_join!(tasks.enrol(), tasks.look_for_a_vouch()) };
     tokio::select! {
-        Err(error) = async { tokio::try_join!(serving, tasks.enrol()) } => engine.fail(error),
+        Err(error) = async { tokio::try_join!(serving, looking) } => engine.fail(error),
         () = engine.watch_committer(node.health()) => {}
         () = engine.halted.cancelled() => {}
         () = node.stopping().cancelled() => {}

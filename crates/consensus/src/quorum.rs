@@ -115,7 +115,8 @@ pub fn explain_suspects(membership: &Membership, statuses: &Statuses) -> String 
     let awaited = Some(names(&|member| !answers(member))).filter(|silent| !silent.is_empty());
     format!(
         "; {suspects} may have started on an old copy of a disk, and must first catch up with {}; \
-         if that cannot be, see `silt node vouch`",
+         if that cannot be, see `silt node vouch`. It may instead be cut off from a running \
+         acceptor: `silt status` says which it has not reached",
         awaited.as_deref().unwrap_or("the others")
     )
 }

@@ -140,13 +140,26 @@ pub struct Recovery<K: Ord> {
     /// The peers with which this process has exchanged marks.
     #[serde(skip)]
     compared: Arc<BTreeSet<Member>>,
+    /// Whether this process knows that no operator has vouched for a later copy of the disk.
+    #[serde(skip)]
+    is_vouch_ruled_out: bool,
 }
 
 impl<K: Ord> Default for Recovery<K> {
     fn default() -> Self {
         let (epoch, heard, debts, epochs, uptimes, ticket) = Default::default();
-        let (is_carried_on, compared) = Default::default();
-        Self { epoch, heard, debts, epochs, uptimes, ticket, is_carried_on, compared }
+        let (is_carried_on, compared, is_vouch_ruled_out) = Default::default();
+        Self {
+            epoch,
+            heard,
+            debts,
+            epochs,
+            uptimes,
+            ticket,
+            is_carried_on,
+            compared,
+            is_vouch_ruled_out,
+        }
     }
 }
 
@@ -314,7 +327,8 @@ impl<K: Ord + Copy> Recovery<K> {
         let debts = self.debts.get(&timeline).cloned().unwrap_or_default();
         let ticket = self.ticket.for_timeline(&timeline);
         let compared = self.is_carried_on.then(|| self.compared.clone());
-        TimelineRecovery { epoch: self.epoch, heard: self.heard.clone(), debts, ticket, compared }
+        let (&Self { epoch, is_vouch_ruled_out, .. }, heard) = (self, self.heard.clone());
+        TimelineRecovery { epoch, heard, debts, ticket, compared, is_vouch_ruled_out }
     }
 }
 
@@ -327,6 +341,7 @@ pub struct TimelineRecovery {
     ticket: TimelineTicket,
     /// `None` unless the doubts were carried on from an earlier process.
     compared: Option<Arc<BTreeSet<Member>>>,
+    is_vouch_ruled_out: bool,
 }
 
 impl TimelineRecovery {

@@ -1,10 +1,11 @@
 //! An empty object for each disk that an acceptor has had. None is ever deleted.
 //!
 //! They go back with a restore of the whole cluster, and not with the loss of its catalog.
+//! A disk that an operator has vouched for has a second one, with the sequence that it had then.
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use silt_base::{ErrorKind, Member, Result};
+use silt_base::{Error, ErrorKind, Member, Result};
 
 use crate::{Objects, classify, make_durable};
 
@@ -22,4 +23,23 @@ pub async fn is_enrolled(objects: &Objects, disk: Member) -> Result<bool> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
         found => found.map(|()| true),
     }
+}
+
+fn vouch_path_of(disk: Member) -> Path {
+    Path::from(format!("{}.vouched", path_of(disk)))
+}
+
+pub async fn record_vouch(objects: &Objects, disk: Member, sequence: u64) -> Result<()> {
+    objects.put(&vouch_path_of(disk), sequence.to_string().into()).await.map(drop).map_err(classify)
+}
+
+/// The disk's sequence when it was last vouched for.
+pub async fn last_vouch(objects: &Objects, disk: Member) -> Result<Option<u64>> {
+    let path = vouch_path_of(disk);
+    let bytes = match objects.get(&path).await.map_err(classify) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        found => found?.bytes().await.map_err(classify)?,
+    };
+    let sequence = String::from_utf8_lossy(&bytes).parse();
+    sequence.map(Some).map_err(|_| Error::damaged(format_args!("{path} holds no sequence")))
 }

@@ -198,11 +198,18 @@ impl BackgroundTasks {
         self.highest_report.fetch_max(sequence, Ordering::AcqRel);
         let is_unreported = |known| known > self.highest_report.load(Ordering::Acquire);
         match control.mark_disk(self.me(), sequence, is_durable).await {
+            Ok(u64::MAX) => Err(Error::damaged("this disk was removed from the cluster")),
             Ok(known) if self.engine.store.has_lost(known) || is_unreported(known) => Err(
                 Error::damaged("the catalog has seen this disk further on, so it is an old copy"),
             ),
-            Ok(ONLY_ASK) => self.ask_if_disk_belongs().await,
-            Ok(_) => {
+            Ok(known) => {
+                // Only then has the controller read the catalog.
+                if is_durable {
+                    self.engine.store.rule_out_a_vouch();
+                }
+                if known == ONLY_ASK {
+                    return self.ask_if_disk_belongs().await;
+                }
                 self.engine.store.standing.note_belonging();
                 Ok(true)
             }

@@ -9,6 +9,7 @@ mod repair;
 mod reports;
 mod ticket;
 mod trim;
+mod vouching;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};

@@ -50,7 +50,7 @@ impl BackgroundTasks {
         let hear = async |peer| {
             let heard = self.hear(peer).await;
             heard.inspect_err(|error| tracing::debug!(%error, %peer, "cannot hear a peer")).is_ok()
-                || self.engine.store.has_heard_node(peer)
+                || !self.engine.store.waits_for_node(peer)
                 || directory.seems_removed(peer)
         };
         let unheard = join_all(peers.into_iter().map(hear)).await.into_iter().filter(|it| !it);

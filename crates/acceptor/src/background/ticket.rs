@@ -1,6 +1,7 @@
 //! Leaves a [ticket](silt_consensus::Ticket) at an orderly stop, and uses it up at the next start.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use silt_base::{Member, Result};
@@ -20,6 +21,8 @@ impl BackgroundTasks {
         let (is_reported, witnesses) = tokio::join!(self.report_last_mark(), self.running_peers());
         if is_reported
             && !witnesses.is_empty()
+            // The new one replaces the last, after which nobody could tell whether a copy had spent that.
+            && self.try_to_spend_ticket(CATALOG_TIMEOUT).await?
             && control.leave_ticket(self.me(), number).await.is_ok()
         {
             blocking(move || store.hold_ticket(number, witnesses)).await?;
@@ -39,19 +42,25 @@ impl BackgroundTasks {
     }
 
     async fn spend_ticket(&self) -> Result<()> {
-        let store = &self.engine.store;
-        let Some(number) = store.unspent_ticket() else { return Ok(()) };
-        loop {
-            let control = self.node.control().with_timeout(STORE_TIMEOUT);
-            // A copy that knew nothing of this ticket may have reported since.
-            if self.mark_catalog(ONLY_ASK).await?
-                && let Ok(is_valid) = control.spend_ticket(self.me(), number, store.spender()).await
-            {
-                tracing::info!(is_valid, "has shown the ticket of its last stop");
-                return store.note_ticket_spent(is_valid);
-            }
+        while !self.try_to_spend_ticket(STORE_TIMEOUT).await? {
             sleep(MARK_INTERVAL).await;
         }
+        Ok(())
+    }
+
+    /// Says whether none is left unspent.
+    async fn try_to_spend_ticket(&self, patience: Duration) -> Result<bool> {
+        let store = &self.engine.store;
+        let Some(number) = store.unspent_ticket() else { return Ok(true) };
+        let control = self.node.control().with_timeout(patience);
+        // A copy that knew nothing of this ticket may have reported since.
+        if self.mark_catalog(ONLY_ASK).await?
+            && let Ok(is_valid) = control.spend_ticket(self.me(), number, store.spender()).await
+        {
+            tracing::info!(is_valid, "has shown the ticket of its last stop");
+            return store.note_ticket_spent(is_valid).map(|()| true);
+        }
+        Ok(false)
     }
 
     async fn tell_witness(&self, witness: Member) -> Result<()> {
@@ -66,7 +75,7 @@ impl BackgroundTasks {
     }
 
     /// They also check our uptime, since after a reboot nobody could tell that this machine had been resumed.
-    async fn running_peers(&self) -> BTreeSet<Member> {
+    pub(super) async fn running_peers(&self) -> BTreeSet<Member> {
         let mut peers = self.node.dialer().directory().nodes_of(Role::Acceptor);
         peers.retain(|&peer| peer != self.me().node);
         let greetings = join_all(peers.into_iter().map(|peer| self.greet(peer))).await;

@@ -7,7 +7,7 @@ mod limits;
 mod polls;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
@@ -26,6 +26,7 @@ use tokio::time::{timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 
 use self::limits::{Budget, Connections, weight};
+use crate::background::BackgroundTasks;
 use crate::engine::{Engine, Submitted, blocking};
 use crate::store::{Answer, LogId, Task};
 
@@ -45,6 +46,7 @@ pub struct Server {
     trusted: watch::Sender<Option<Arc<Engine>>>,
     /// Set once the catalog itself has found nothing against it.
     confirmed: watch::Sender<Option<Arc<Engine>>>,
+    background: watch::Sender<Weak<BackgroundTasks>>,
     budget: Budget,
     /// Held while the catalog's mark is read or written.
     storing_mark: Mutex<()>,
@@ -74,6 +76,7 @@ impl Server {
             witness,
             trusted,
             confirmed,
+            background: watch::Sender::default(),
             storing_mark: Mutex::default(),
             budget,
             connections,
@@ -96,6 +99,10 @@ impl Server {
     /// The third: so are candidates and controllers.
     pub fn vote_from(&self, engine: &Arc<Engine>) {
         self.confirmed.send_replace(Some(engine.clone()));
+    }
+
+    pub fn vouch_through(&self, tasks: &Arc<BackgroundTasks>) {
+        self.background.send_replace(Arc::downgrade(tasks));
     }
 
     pub fn withdraw(&self) {
@@ -249,7 +256,7 @@ impl log::Service for Calls {
 
     async fn vouch(&self, caller: &Principal, member: Member, boot: Option<BootId>) -> Result<()> {
         caller.require(&[Role::Controller])?;
-        let engine = running_as(&self.server.confirmed, member).await?;
+        running_as(&self.server.confirmed, member).await?;
         if boot.is_some_and(|boot| boot != self.server.node.boot()) {
             return Err(Error::conflict(format_args!(
                 "{} has started again since this request was made; check its disk, and vouch anew",
@@ -257,7 +264,8 @@ impl log::Service for Calls {
             )));
         }
         tracing::warn!("an operator vouches that this disk is no old copy");
-        engine.check(engine.store.vouch())
+        let tasks = self.server.background.borrow().upgrade();
+        tasks.ok_or_else(|| Error::unavailable("the acceptor is stopping"))?.vouch().await
     }
 
     async fn witness_catalog(

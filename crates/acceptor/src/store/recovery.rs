@@ -53,7 +53,17 @@ impl Store {
 
     /// See [`Recovery::note_compared`].
     pub fn note_compared(&self, peer: Member) {
-        self.tables.lock().recovery.note_compared(peer);
+        let mut tables = self.tables.lock();
+        tables.recovery.note_compared(peer);
+        tables.forget_waits_for_marks();
+    }
+
+    /// See [`Recovery::rule_out_a_vouch`].
+    pub fn rule_out_a_vouch(&self) {
+        let mut tables = self.tables.lock();
+        if tables.recovery.rule_out_a_vouch() {
+            tables.forget_waits_for_marks();
+        }
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -175,7 +185,12 @@ impl Store {
         }
         if status.recovery_status.trust == Trust::Recovering && status.membership.includes(self.me)
         {
-            let is_unheard = |peer: &Member| *peer != self.me && !tables.recovery.has_heard(*peer);
+            let recovery = &tables.recovery;
+            let lacks_marks = recovery.lacks_marks(self.me, &status.membership);
+            let is_unheard = |&peer: &Member| {
+                peer != self.me
+                    && (!recovery.has_heard(peer) || lacks_marks && recovery.must_compare(peer))
+            };
             for peer in status.membership.everyone().filter(is_unheard) {
                 tables.awaited.entry(peer).or_insert(now..now).end = now;
             }
@@ -185,7 +200,8 @@ impl Store {
     /// The peers for want of which replies have not counted, lately and for a while.
     pub fn awaited(&self) -> Vec<Member> {
         let (Tables { awaited, recovery, .. }, now) = (&mut *self.tables.lock(), self.uptime.now());
-        awaited.retain(|&peer, wait| !recovery.has_heard(peer) && now < wait.end + WAIT_FORGOTTEN);
+        let is_unheard = |peer| !recovery.has_heard(peer) || recovery.must_compare(peer);
+        awaited.retain(|&peer, wait| is_unheard(peer) && now < wait.end + WAIT_FORGOTTEN);
         let long = awaited.iter().filter(|(_, wait)| wait.start + WAIT_MIN <= wait.end);
         long.map(|(&peer, _)| peer).collect()
     }
@@ -194,8 +210,10 @@ impl Store {
         self.tables.lock().recovery.has_heard(peer)
     }
 
-    pub fn has_heard_node(&self, node: NodeName) -> bool {
-        self.tables.lock().recovery.has_heard_node(node)
+    /// Only for showing to people.
+    pub fn waits_for_node(&self, node: NodeName) -> bool {
+        let recovery = &self.tables.lock().recovery;
+        !recovery.has_heard_node(node) || recovery.has_compared_with_nobody()
     }
 
     /// Does nothing if another epoch has begun since the peer took `epoch`.
@@ -296,6 +314,11 @@ impl Tables {
     pub(super) fn announce_jump(&mut self, first_sequence: u64) -> Result<()> {
         self.succession.jump_to = first_sequence;
         self.save_recovery()
+    }
+
+    /// The next reply brings back those that go on.
+    fn forget_waits_for_marks(&mut self) {
+        self.awaited.retain(|&peer, _| !self.recovery.has_heard(peer));
     }
 
     fn save_recovery(&mut self) -> Result<()> {

@@ -225,6 +225,10 @@ impl Group {
         self.running[index].as_ref().unwrap().0.address().to_owned()
     }
 
+    pub fn node(&self, index: usize) -> &Node {
+        &self.running[index].as_ref().unwrap().0
+    }
+
     /// Waits until a node serves, and returns who it then is.
     pub async fn member(&self, index: usize) -> Member {
         let (node, _) = self.running[index].as_ref().unwrap();
@@ -251,6 +255,10 @@ impl Group {
             TimelineSpec { id: TimelineId::generate(), start: START, membership: Some(membership) };
         let log = Acceptors::new(self.client.dialer()).log(tenant, &spec).with_patience(PATIENCE);
         Timeline { tenant, spec, log, saved: Vec::new() }
+    }
+
+    pub fn new_client_of(&self, timeline: &Timeline) -> Log {
+        Acceptors::new(self.client.dialer()).log(timeline.tenant, &timeline.spec)
     }
 
     /// Opens connections of its own, with the credentials of `principal`.

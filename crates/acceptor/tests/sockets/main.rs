@@ -8,6 +8,7 @@ mod faults;
 mod group;
 mod hostile;
 mod minority;
+mod places;
 mod polls;
 mod recovery;
 mod space;

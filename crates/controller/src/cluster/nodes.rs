@@ -149,16 +149,29 @@ impl Nodes {
     }
 
     /// Fails with `allowed`, unless the request is a repeat.
+    ///
+    /// Also retires an acceptor's disk, which gives itself up if it comes back. Otherwise it could
+    /// rejoin after a backup that lacks it, and pass for a disk of the restored cluster. A catalog
+    /// that may be old, or once was, retires none: a rescue may need WAL that it knows nothing of.
     pub async fn remove(
         &self,
         name: NodeName,
         allowed: Result<()>,
+        is_catalog_current: bool,
         request: RequestId,
     ) -> Result<()> {
         let allowed = &allowed;
         let remove = self.rows.transact(|transaction| async move {
             if record_if_new(&transaction, request, "node.remove", name).await? {
                 allowed.clone()?;
+                let row = transaction.get(&rows::Node::at(name)).await?;
+                if let Some(member) = row.and_then(|row| row.member())
+                    && is_catalog_current
+                    && transaction.get(&rows::Key::<rows::LostEdition>::all()).await?.is_none()
+                    && self.rows.first(&MemberIndex::of(member)).await?.is_none()
+                {
+                    transaction.put(&rows::DiskWatermark { member, sequence: u64::MAX });
+                }
                 transaction.delete(rows::Node::at(name));
                 transaction.delete(Volume::at(name));
                 transaction.delete(rows::Ticket::at(name));

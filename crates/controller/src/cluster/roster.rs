@@ -63,6 +63,15 @@ impl Roster {
         };
         let (name, awaited) = (acceptor.row.name, &acceptor.status.awaited);
         (!awaited.is_empty() && !acceptor.is_down()).then(|| {
+            let is_up = |peer: &&Member| {
+                self.get(peer.node).is_some_and(|it| !it.is_down() && it.row.member() == Some(**peer))
+            };
+            if let Some(Member { node: peer, .. }) = awaited.iter().find(is_up) {
+                return format!(
+                    "{name} may have started on an old copy of a disk, and must first hear {peer}, \
+                     which is up. Check the link from {name} to {peer}"
+                );
+            }
             format!(
                 "{name} may have started on an old copy of a disk, and must first catch up with {}. \
                  Bring that back; or if it is lost and {name} was not restored from a snapshot or \

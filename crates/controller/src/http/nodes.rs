@@ -153,7 +153,8 @@ async fn remove_node(
             true => Ok(()),
             false => Err(Error::conflict(format_args!("drain {name} and switch it off first"))),
         };
-        controller.nodes.remove(name, allowed, call.request).await
+        let is_catalog_current = controller.bootstrap.rollback_guard.was_vouched_for();
+        controller.nodes.remove(name, allowed, is_catalog_current, call.request).await
     };
     controller.rows.answer(call.request, remove).await?;
     Ok(Json(Done {}))

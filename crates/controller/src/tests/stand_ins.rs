@@ -152,7 +152,10 @@ async fn under_its_volume_an_acceptor_may_have_only_a_disk_that_was_moved_or_hol
     assert!(!is_refused(2, "/").await, "an earlier release put WAL there");
 
     assert!(!is_refused(3, "/srv/").await);
-    nodes.remove(name("a"), Ok(()), crate::rows::RequestId::new(rand::random())).await.unwrap();
+    nodes
+        .remove(name("a"), Ok(()), true, crate::rows::RequestId::new(rand::random()))
+        .await
+        .unwrap();
     assert!(!is_refused(4, "/").await);
 }
 

@@ -239,7 +239,7 @@ crate::service! {
 
     /// From an acceptor. Raises the catalog's record of how far the journal of `member` has come,
     /// and returns the record before. Zero only asks. Unless `is_durable`, only the controller's
-    /// memory is raised and asked.
+    /// memory is raised and asked. The record of a disk that was removed is `u64::MAX`.
     fn mark_disk(member: Member, sequence: u64, is_durable: bool) -> u64;
 
     /// From an acceptor that has given its last reply. Replaces any earlier ticket of that node.

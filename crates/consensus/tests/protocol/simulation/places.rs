@@ -69,7 +69,9 @@ pub fn move_away_and_back(
 }
 
 fn start(world: &mut World, index: usize, carried_on: Option<Recovery<()>>) {
-    let Some(recovery) = carried_on else { return world.reboot(index) };
+    let Some(mut recovery) = carried_on else { return world.reboot(index) };
+    // Nobody vouches in the simulation.
+    recovery.rule_out_a_vouch();
     world.servers[index].recovery = recovery;
     world.begin_run(index);
     world.restart(index, None);

@@ -1,5 +1,7 @@
 //! An acceptor that has stopped in order needs one peer and the catalog, or else its peers alone.
 
+use std::time::Duration;
+
 use silt_testkit::{Cluster, run, until};
 use tokio::process::Command;
 
@@ -99,4 +101,28 @@ async fn a_ticket_is_of_no_use_once_an_earlier_copy_has_run_without_the_catalog(
     cluster.start_node("controller-1").await;
     cluster.start_node("acceptor-1").await;
     until("it is exposed", async || log_has("it is an old copy") > 0).await;
+}
+
+/// The frozen peer holds each start up before it has spent its ticket.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stop_during_a_start_needs_no_operator() {
+    let cluster = Cluster::start_embedded().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table steps (step int)").await;
+    cluster.pause_node("acceptor-3");
+    let opened = cluster.dir_of("acceptor-1").join("journal/ticket-opened");
+    for _ in 0..2 {
+        cluster.silt("node stop acceptor-1").await;
+        let mut start = cluster.command("node start acceptor-1").spawn().unwrap();
+        while !opened.exists() && start.try_wait().unwrap().is_none() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+        cluster.try_silt("node stop acceptor-1").await;
+        start.wait().await.unwrap();
+        cluster.start_node("acceptor-1").await;
+        session.execute("insert into steps values (1)").await;
+        until("the ticket is spent", async || !opened.exists()).await;
+    }
+    cluster.resume_node("acceptor-3");
+    assert_eq!(session.number("select count(*) from steps").await, 2);
 }

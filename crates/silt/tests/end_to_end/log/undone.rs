@@ -16,10 +16,7 @@ const NOTES: &str = "select note from notes order by note";
 async fn cluster_with_later_acceptors(are_of_release_0_2: bool) -> Cluster {
     let cluster = Cluster::builder().embedded().arguments("--pageservers 1").start().await;
     cluster.create_tenant("shop").await.execute("create table notes as select 'first' note").await;
-    cluster.silt("down").await;
-    fs::create_dir(cluster.dir().join("backup")).unwrap();
-    let mut copy = Command::new("cp");
-    run(copy.arg("-a").args(BACKED_UP).arg("backup").current_dir(cluster.dir())).await.success();
+    back_up(&cluster).await;
 
     cluster.silt("up --detach --acceptors 5").await;
     cluster.silt("node drain acceptor-1").await;
@@ -33,6 +30,13 @@ async fn cluster_with_later_acceptors(are_of_release_0_2: bool) -> Cluster {
         }
     }
     cluster
+}
+
+async fn back_up(cluster: &Cluster) {
+    cluster.silt("down").await;
+    fs::create_dir(cluster.dir().join("backup")).unwrap();
+    let mut copy = Command::new("cp");
+    run(copy.arg("-a").args(BACKED_UP).arg("backup").current_dir(cluster.dir())).await.success();
 }
 
 fn put_back(cluster: &Cluster, parts: &[&str]) {
@@ -95,4 +99,25 @@ async fn disks_that_a_restore_undid_count_for_nothing() {
 #[tokio::test]
 async fn disks_of_release_0_2_that_a_restore_undid_count_for_nothing() {
     check_restore(true).await;
+}
+
+#[tokio::test]
+async fn a_disk_that_was_removed_before_the_backup_and_rejoined_spoils_no_restore() {
+    let builder = Cluster::builder().embedded().arguments("--pageservers 1 --acceptors 4");
+    let cluster = builder.start().await;
+    cluster.create_tenant("shop").await.execute("create table notes as select 'first' note").await;
+    cluster.silt("node drain acceptor-4").await;
+    cluster.silt("node stop acceptor-4").await;
+    let api = cluster.api().await;
+    until("it is removed", async || api.remove_node("acceptor-4").await.is_ok()).await;
+    back_up(&cluster).await;
+
+    cluster.silt("up --detach").await;
+    cluster.silt("node drain acceptor-1").await;
+    cluster.connect("shop/main").await.execute("insert into notes values ('later')").await;
+    cluster.silt("down").await;
+    put_back(&cluster, &BACKED_UP);
+    cluster.silt("up --detach").await;
+    assert_eq!(given_up(&cluster), ["acceptor-4"]);
+    assert_eq!(cluster.connect("shop/main").await.rows(NOTES).await, ["first"]);
 }
