@@ -34,6 +34,6 @@ The timeline's row now records that. A controller of 0.2 drops the field, which 
 **Cost.** One catalog read for a sleeping parent that its acceptors have forgotten. Up to 8 s for a parent whose host is silent with such a commit unsaved,
 or while most of its acceptors restart or are replaced.
 
-**Not covered.** If the writer crashed, and the quorum that answers has forgotten the commit, the next election may still recover it from the third acceptor's tail.
+**Missed at first.** [A tail on the third acceptor](crashed-parent-recovered-what-its-fork-lacked.md), and [how new members count silence](fork-fenced-a-short-pause.md).
 
 **Tests.** In `branches/asynchronous_commits`, those with `silent_host` in their names, and `asynchronous` in the acceptor's tests.

@@ -1,12 +1,13 @@
 //! Where a log ends, and what its writer may have acknowledged beyond that.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use silt_base::{Lsn, Result, Term};
-use silt_consensus::quorum::Statuses;
-use silt_consensus::{Candidacy, Claim, Goal, TermLsn, UnsavedCommits};
+use silt_base::{Lsn, Member, Result, Term};
+use silt_consensus::quorum::{self, Statuses};
+use silt_consensus::{Candidacy, Claim, Goal, Status, TermLsn, UnsavedCommits};
 
 use crate::Log;
 
@@ -20,6 +21,9 @@ pub struct Head {
     pub term: Term,
     /// How long ago any acceptor that answered has last heard a writer.
     pub silence: Duration,
+    /// Whether a quorum remembers a writer. Otherwise `silence` may be only the age of processes that
+    /// have just become members.
+    pub is_silence_witnessed: bool,
     /// That of a sole writer, which may still be answering.
     pub claim: Option<Arc<Claim>>,
 }
@@ -27,7 +31,8 @@ pub struct Head {
 impl From<Lsn> for Head {
     fn from(end: Lsn) -> Self {
         let (unsaved, silence) = (UnsavedCommits::None, Duration::MAX);
-        Self { saved: end.into(), unsaved, term: Term(0), silence, claim: None }
+        let (saved, term) = (end.into(), Term(0));
+        Self { saved, unsaved, term, silence, is_silence_witnessed: false, claim: None }
     }
 }
 
@@ -56,6 +61,19 @@ impl Log {
         false
     }
 
+    /// Whether every member answers, and none has or expects WAL beyond `head` for an election to find.
+    pub async fn ends_everywhere_by(&self, head: &Head) -> bool {
+        let Some(membership) = self.membership() else { return true };
+        let end = head.saved.position;
+        let has_no_more = |it: Status| {
+            it.membership.generation <= membership.generation
+                && it.end <= end
+                && (it.asynchronous_commit <= end || it.asynchronous_commit == Lsn::MAX)
+        };
+        let replies = self.poll_everyone(&membership);
+        replies.all(|reply| ready(reply.is_some_and(|it| has_no_more(it.status)))).await
+    }
+
     /// Fences the writer that `head` has seen, and settles where its WAL ends. It fails as
     /// `Superseded` if another has been elected since, and leaves that one alone.
     pub async fn depose_writer_of(&self, head: &Head) -> Result<Head> {
@@ -74,11 +92,14 @@ impl Log {
         let (outcome, operation) = self.run(goal, candidacy, membership).await?;
         let (position, statuses) = (outcome.position, operation.statuses());
         let with_author = Some(operation.term_lsn()).filter(|it| it.position == position);
+        let remembers =
+            |it: &Member| statuses.get(it).is_some_and(|it| it.asynchronous_commit < Lsn::MAX);
         Ok(Head {
             saved: with_author.unwrap_or(position.into()),
             unsaved: UnsavedCommits::beyond(position, operation.membership(), statuses),
             term: statuses.values().map(|it| it.history.term()).max().unwrap_or_default(),
             silence: statuses.values().map(|it| it.silence).min().unwrap_or_default(),
+            is_silence_witnessed: quorum::is_reached(operation.membership(), statuses, remembers),
             claim: operation.claim().cloned(),
         })
     }

@@ -21,6 +21,10 @@ impl Computes {
         }
     }
 
+    pub fn host_missed_for(&self, writer: &Compute) -> Duration {
+        self.nodes.roster().get(writer.host).map_or(Duration::MAX, |host| host.missed_for())
+    }
+
     /// Fails with `NotFound` if its host says that it does not write, and with `Busy` if it is slow.
     pub async fn save_commits_of(&self, writer: &Compute) -> Result<()> {
         let (host, prompt) = (self.host(writer), self.host(writer).with_timeout(SILENT_AFTER));

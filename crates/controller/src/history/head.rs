@@ -5,17 +5,35 @@
 
 use std::time::Duration;
 
-use silt_base::{Error, ErrorKind, Result, planted};
+use futures::TryFutureExt;
+use silt_base::{Error, ErrorKind, Lsn, Result, Term, TimelineId, planted};
 use silt_consensus::{TermLsn, UnsavedCommits};
 use silt_log_client::{Head, Log};
 
 use super::History;
-use crate::rows::{Slot, Timeline};
+use crate::rows::{Compute, Slot, Timeline};
 
 /// A writer is about to give up by itself by then, and a client has not stopped repeating its fork.
 const WRITER_GONE_AFTER: Duration = Duration::from_secs(8);
 /// How long acceptors are awaited by a caller that can do without them.
 const SHORT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A head whose writer no host is known to run.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct Abandoned {
+    timeline: TimelineId,
+    term: Term,
+    position: Lsn,
+    /// More of its WAL may be on the way, so what the members hold now proves nothing.
+    needs_fence: bool,
+}
+
+impl Abandoned {
+    fn new(timeline: &Timeline, head: &Head) -> Self {
+        let needs_fence = head.unsaved == UnsavedCommits::Announced || timeline.has_lost_a_writer;
+        Self { timeline: timeline.id, term: head.term, position: head.saved.position, needs_fence }
+    }
+}
 
 impl History {
     /// Includes every commit that has returned, and that the timeline itself will ever have.
@@ -52,33 +70,57 @@ impl History {
                 Ok(()) => return log.head_in_detail().await,
                 Err(over) if over.kind() == ErrorKind::NotFound => {}
                 Err(slow) if slow.kind() == ErrorKind::Busy => return Err(slow),
-                Err(silence) => return head_without_host(log, silence.context(writer.host)).await,
+                Err(silence) => return self.head_without_host(log, writer, silence).await,
             }
         }
-        // Acceptors forget a branch that sleeps, so their not knowing is no reason by itself.
-        match head.unsaved == UnsavedCommits::Announced || timeline.has_lost_a_writer {
-            true => fence(log, &head).await,
-            false => Ok(head),
+        self.settle(timeline, log, head).await
+    }
+
+    /// Acceptors forget a branch that sleeps, so their not knowing is no reason for a fence. But a writer
+    /// that crashed may have left a commit with a single member, where the next election can find it.
+    /// Callers that have seen the same head share the work.
+    async fn settle(&self, timeline: &Timeline, log: &Log, head: Head) -> Result<Head> {
+        let abandoned = Abandoned::new(timeline, &head);
+        let fence_if_needed = async {
+            if !abandoned.needs_fence && log.ends_everywhere_by(&head).await {
+                return Ok(false);
+            }
+            let fenced = log.depose_writer_of(&head).await?;
+            // Otherwise its term may be that of a later writer.
+            if fenced.unsaved == UnsavedCommits::None {
+                self.settled.insert(Abandoned::new(timeline, &fenced), false);
+            }
+            Ok(true)
+        };
+        match self.settled.get_or_insert_async(&abandoned, fence_if_needed).await {
+            Ok(false) => Ok(head),
+            Ok(true) => log.head_in_detail().await,
+            Err(error) => head_after_failed_fence(log, error).await,
+        }
+    }
+
+    async fn head_without_host(&self, log: &Log, writer: &Compute, silence: Error) -> Result<Head> {
+        let head = log.head_in_detail().await?;
+        if log.rules_out_unsaved_commits(&head).await {
+            Ok(head)
+        } else if head.silence >= WRITER_GONE_AFTER
+            && (head.is_silence_witnessed
+                || self.computes.host_missed_for(writer) >= WRITER_GONE_AFTER)
+        {
+            log.depose_writer_of(&head).or_else(|error| head_after_failed_fence(log, error)).await
+        } else {
+            Err(may_be_unsaved(&silence.context(writer.host)))
         }
     }
 }
 
-async fn head_without_host(log: &Log, silence: Error) -> Result<Head> {
-    let head = log.head_in_detail().await?;
-    if log.rules_out_unsaved_commits(&head).await {
-        Ok(head)
-    } else if head.silence >= WRITER_GONE_AFTER {
-        fence(log, &head).await
-    } else {
-        Err(may_be_unsaved(&silence))
+/// Another controller's fence, or a new writer's election, does as well.
+async fn head_after_failed_fence(log: &Log, error: Error) -> Result<Head> {
+    if error.kind() != ErrorKind::Superseded {
+        return Err(error);
     }
-}
-
-async fn fence(log: &Log, head: &Head) -> Result<Head> {
-    log.depose_writer_of(head).await.map_err(|error| match error.kind() {
-        ErrorKind::Superseded => may_be_unsaved(&error),
-        _ => error,
-    })
+    let head = log.head_in_detail().await?;
+    if log.rules_out_unsaved_commits(&head).await { Ok(head) } else { Err(may_be_unsaved(&error)) }
 }
 
 fn may_be_unsaved(cause: &Error) -> Error {

@@ -38,6 +38,7 @@ const UPLOAD_PATIENCE: Duration = Duration::from_secs(8);
 /// A lineage travels in a compute's credentials, which must fit in a greeting.
 pub const DEPTH_MAX: u32 = 2000;
 const FORKS_REMEMBERED: usize = 100_000;
+const HEADS_REMEMBERED: usize = 10_000;
 const ANCESTORS_AT_ONCE: usize = 64;
 
 /// A record's end, with the timeline in whose own history it lies.
@@ -78,6 +79,8 @@ pub struct History {
     pub search: Arc<WalSearch>,
     /// The start and the parent of timelines, which never change.
     forks: Cache<TimelineId, (Lsn, Option<TimelineRef>)>,
+    /// Heads whose writer can add nothing more, and whether that took a fence, which may have moved them.
+    settled: Cache<head::Abandoned, bool>,
 }
 
 impl History {
@@ -97,6 +100,7 @@ impl History {
             servers,
             search,
             forks: Cache::new(FORKS_REMEMBERED),
+            settled: Cache::new(HEADS_REMEMBERED),
         }
     }
 

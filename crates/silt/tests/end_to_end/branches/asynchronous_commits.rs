@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use silt_api::CreateBranch;
 use silt_testkit::{Builder, Cluster, Session, Signal, send_signal, until};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Its Postgres flushes such commits only every ten seconds, unless it is made to.
 fn slow_to_flush() -> Builder {
@@ -165,6 +165,59 @@ async fn new_acceptors_that_never_heard_a_silent_host_do_not_hide_them() {
     run_as_the_host_returns(&cluster, "branch create shop/fork").await;
     let starts = async || cluster.try_silt("compute start shop/fork").await.code == Some(0);
     until("the host is heard again", starts).await;
+    assert_fork_is_like_main(&cluster).await;
+}
+
+/// A new member counts the writer's silence from the start of its own process.
+#[tokio::test]
+async fn a_fork_does_not_fence_a_host_that_pauses_briefly_while_its_acceptors_are_replaced() {
+    let cluster = slow_to_flush().arguments("--acceptors 6").start().await;
+    let long_enough_to_fence = sleep(Duration::from_secs(8));
+    let (api, others) = (cluster.api().await, ["acceptor-4", "acceptor-5", "acceptor-6"]);
+    try_join_all(others.map(|node| api.drain_node(node))).await.unwrap();
+    let (cluster, main) = shop_in(cluster).await;
+    long_enough_to_fence.await;
+    try_join_all(others.map(|node| api.resume_node(node))).await.unwrap();
+    main.execute(SEED).await;
+    let paused = Instant::now();
+    cluster.pause_node("compute-1");
+    try_join_all(ACCEPTORS.map(|node| api.drain_node(node))).await.unwrap();
+    for node in ACCEPTORS {
+        cluster.silt(&format!("node drain {node}")).await;
+    }
+    let once = api.retrying_for(Duration::ZERO);
+    let fork = once.create_branch("shop", &CreateBranch::fork("fork", "main")).await;
+    cluster.resume_node("compute-1");
+    // On a slow machine the pause may have been long enough for a fence.
+    if paused.elapsed() < Duration::from_secs(6) {
+        assert!(fork.is_err(), "only a fence can have let it succeed");
+        main.execute(SEED).await;
+    }
+}
+
+#[tokio::test]
+async fn a_crashed_parent_recovers_none_that_its_forks_lack() {
+    let cluster = Cluster::builder().start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.execute("CREATE TABLE seeds (n int)").await;
+    main.execute(&format!("{OFF}; {SEED}")).await;
+    // Postgres's WAL writer sends it to the third alone.
+    cluster.pause_node("acceptor-1");
+    cluster.pause_node("acceptor-2");
+    sleep(Duration::from_secs(1)).await;
+    cluster.kill_node("compute-1").await;
+    cluster.kill_node("acceptor-3").await;
+    restart(&cluster, &ACCEPTORS[..2]).await;
+    cluster.start_node("compute-1").await;
+    let api = cluster.api().await;
+    let forks = ["fork", "second", "third"].map(|name| CreateBranch::fork(name, "main"));
+    try_join_all(forks.iter().map(|fork| api.create_branch("shop", fork))).await.unwrap();
+    cluster.start_node("acceptor-3").await;
+    // The next election has to hear the third.
+    cluster.kill_node("acceptor-1").await;
+    let starts = async || cluster.try_silt("compute start shop/main").await.code == Some(0);
+    until("the parent starts", starts).await;
+    cluster.start_node("acceptor-1").await;
     assert_fork_is_like_main(&cluster).await;
 }
 
