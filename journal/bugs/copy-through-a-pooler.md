@@ -18,6 +18,8 @@ a backend that changes can miss a busy pool. Either would refuse the default URL
 all of a small pool, and stalled production. Now a session connects again if it was ended while idle. It also needed a temporary directory,
 and did not tell `pg_dump` that its role is a superuser, so subscriptions went unnamed.
 
+**What is left.** More sessions than a pool has room for queue there, and production behind them. Shedding the sessions that had to wait was not tried.
+
 **Stored data.** An original cannot be told from a hash, so the changelog says which copies to make again.
 
 **Cost.** One more round trip for `pg_dump`'s start and three for its end. One more for each range of rows.

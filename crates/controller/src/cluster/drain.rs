@@ -29,10 +29,10 @@ impl Shards {
         self.handed_over.lock().insert(server.row.name, server.row.boot);
     }
 
-    /// Has `server` upload the WAL that only it has, and returns what is left. One that is down, or
+    /// Has `server` upload the WAL that only it has, and returns what is left. One that is silent, or
     /// of Silt 0.2, cannot be asked, and must drain all the same.
     pub async fn save_last_copies(&self, server: &Known) -> LastCopies {
-        if server.is_down() || server.row.newest_cluster_version < ClusterVersion::SAFE_RESTORES {
+        if server.is_silent() || server.row.newest_cluster_version < ClusterVersion::SAFE_RESTORES {
             return LastCopies::In(Vec::new());
         }
         let client = pages::Client::new(&self.dialer, server.row.name);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use silt_api::{FIRST_BRANCH, Timestamp};
-use silt_base::{BootId, ComputeId};
+use silt_base::{BootId, ClusterVersion, ComputeId};
 use silt_wire::Role;
 use silt_wire::health::{Check, Symptom};
 
@@ -145,4 +145,20 @@ async fn a_controller_knows_the_hosts_as_soon_as_it_may_use_the_catalog() {
     let writer = started.computes.writer(fixture.main.id).await.unwrap().unwrap();
     assert!(!started.computes.has_lost_host(&writer), "it would depose a healthy compute");
     assert!(hosts::host(&started.nodes.roster(), PlacementHints::default()).is_ok());
+}
+
+#[tokio::test]
+async fn a_broken_page_server_is_drained_only_once_it_has_denied_having_a_last_copy() {
+    let fixture = Fixture::new().await;
+    let (nodes, healer) = (&fixture.controller.nodes, &fixture.controller.healer);
+    nodes.hear(&heartbeat(Role::PageServer, "mute")).unwrap();
+    let mut server = nodes.roster().get(name("mute")).cloned().unwrap();
+    server.health = Health::Broken;
+    // One of 0.2 cannot be asked.
+    for (version, is_empty) in
+        [(ClusterVersion::SAFE_RESTORES, false), (ClusterVersion::DRAINING, true)]
+    {
+        server.row.newest_cluster_version = version;
+        assert_eq!(healer.is_empty(&server).await, Ok(is_empty));
+    }
 }

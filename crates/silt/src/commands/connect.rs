@@ -64,10 +64,13 @@ impl Psql {
     pub async fn run(self, context: &Context) -> Result<()> {
         let url = self.login.fetch(context).await?.url;
         let mut psql = postgres_client("psql", &url)?;
-        let hosts = psql.get_envs().find_map(|(name, value)| value.filter(|_| name == "PGHOST"));
-        let hosts = hosts.expect("it is aimed at a URL").to_owned();
         // What `\!` starts inherits the variables, and may be meant for the user's own server.
-        psql.arg("--host").arg(hosts).env("PGHOST", "/within-silt-psql-give-a-whole-url");
+        for (option, variable) in [("--host", "PGHOST"), ("--port", "PGPORT")] {
+            let value =
+                psql.get_envs().find_map(|(name, value)| value.filter(|_| name == variable));
+            let value = value.expect("it is aimed at a URL").to_owned();
+            psql.arg(option).arg(value).env(variable, "/within-silt-psql-give-a-host-and-a-port");
+        }
         let failure = psql.args(self.arguments).exec();
         Err(Error::internal(format_args!("run psql: {failure}")))
     }

@@ -50,7 +50,7 @@ async fn a_change_that_takes_no_body_refuses_one_with_fields() {
     let mut changes = 0;
     for (path, methods) in document["paths"].as_object().unwrap() {
         let path = path.replace("/v1/", "").replace("{tenant}", "shop").replace("{branch}", "work");
-        let path = path.replace("{node}", "acceptor-1");
+        let path = path.replace("{node}", "acceptor-1").replace("{id}", &"0".repeat(32));
         for (method, operation) in methods.as_object().unwrap() {
             if method != "get" && operation["requestBody"].is_null() {
                 let (method, body) = (method.to_uppercase(), meant_for_a_restore.to_string());

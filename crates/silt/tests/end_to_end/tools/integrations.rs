@@ -145,8 +145,11 @@ async fn psql_stays_on_its_branch_whatever_database_and_variables_it_is_given() 
     }
     let with_tls = run(cluster.command("psql demo/main -Xl").env("PGSSLMODE", "require")).await;
     assert!(with_tls.failure().contains("SSL"));
-    let nested = r"\! psql -XAtc 'select 7'";
-    assert_eq!(run(cluster.command("psql demo/main -Xc").arg(nested)).await.stdout, "");
+    let url = reqwest::Url::parse(&cluster.url("demo/main").await).unwrap();
+    for host in [String::new(), format!("--host {}", url.host_str().unwrap())] {
+        let nested = format!(r"\! psql {host} -XAtc 'select 7'");
+        assert_eq!(run(cluster.command("psql demo/main -Xc").arg(nested)).await.stdout, "");
+    }
 }
 
 #[tokio::test]

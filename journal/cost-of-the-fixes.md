@@ -1,0 +1,18 @@
+# What the fixes since 0.2 cost
+
+One machine with 32 AMD EPYC cores and 128 GiB ran nothing else. Round trips took 2.2 to 2.4 ms. The commits took turns, each on a new seed:
+
+```sh
+SILT_PAGE_CACHE=75MB SILT_MEMORY_CACHE=128MiB scripts/far.sh bench pr-run --fleet --tenants 100 --size 750MB --runs 100 --quiet 3s
+```
+
+| Commit | Excess, median / p99 in ms | Quorum rounds of the median run |
+|---|---|---|
+| `59b2372`, release 0.2 | 229 / 1,200; 167 / 1,353; 172 / 818 | 0 |
+| `6e926a5` | 288 / 1,012; 304 / 2,278; 334 / 1,000 | 105 or 106 |
+
+All 600 runs had every answer right. The median rose by about 130 ms. The ranges of the p99 overlap, so they show nothing.
+In 0.2's second turn the machine waited 177 s for its host's processors, and in the others 2 to 21 s.
+
+The median run now waits 150 to 155 ms for quorum rounds, since [its fork is no longer disposable](bugs/forks-of-runs-did-not-fail-over.md).
+That is enough to explain the rise, but no fix was timed by itself. The other fixes' entries give their costs as counts of requests.
