@@ -17,7 +17,8 @@ use super::{GcSchedule, LONG_CALL, Running, within};
 use crate::cluster::Shards;
 use crate::history::{History, window};
 use crate::rows::{
-    Announcement, Key, LostEdition, Owners, Rows, Tenant, Timeline, TimelineRef, Uploads, Work,
+    Announcement, DeletionHold, Key, LostEdition, Owners, Rows, Tenant, Timeline, TimelineRef,
+    Uploads, Work,
 };
 
 /// Reports repeat, so a timeline that finds no room is uploaded on a later one.
@@ -151,7 +152,11 @@ impl Uploader {
     ) -> Result<Lsn> {
         let confirm = self.rows.transact(|transaction| async move {
             let timeline = match transaction.get(&Timeline::at(reference)).await? {
-                Some(timeline) if self.history.is_unreachable(&timeline).await? => None,
+                Some(timeline) if self.history.is_unreachable(&timeline).await? => {
+                    // While its reclaim is held, only an upload lets acceptors drop its WAL.
+                    let hold = transaction.get(&Key::<DeletionHold>::all()).await?;
+                    hold.is_some_and(|hold| hold.covers(&timeline)).then_some(timeline)
+                }
                 // If an earlier release was its first writer, nothing tells it from a reclaimed one.
                 None if transaction.get(&Key::<LostEdition>::all()).await?.is_some() => {
                     return Ok(Err(Error::not_found("the timeline was deleted")));

@@ -33,9 +33,9 @@ impl DeletionGate {
         self.pass_unless(|_| true).await
     }
 
-    /// Likewise, to delete from one timeline. A lost catalog needs none that was made after it.
+    /// Likewise, to delete from one timeline.
     pub async fn pass_for(&self, timeline: &Timeline) -> Result<&Objects> {
-        self.pass_unless(|hold| timeline.created_at <= hold.newest_timeline).await
+        self.pass_unless(|hold| hold.covers(timeline)).await
     }
 
     /// Likewise, for a timeline whose log is shown to be gone: a lost catalog has reclaimed it too.

@@ -35,6 +35,16 @@ impl CatalogRestore {
         records.sort_by_key(|it| it.timeline.created_at);
         let last_of_name: HashMap<_, _> =
             records.iter().map(|it| (name(it), it.timeline.id)).collect();
+        records.sort_by_key(|it| it.tenant.created_at);
+        let last_tenant: HashMap<_, _> =
+            records.iter().map(|it| (it.tenant.facts.name.clone(), it.tenant.facts.id)).collect();
+        for record in &mut records {
+            let TenantFacts { name, id, .. } = &mut record.tenant.facts;
+            if last_tenant[name.as_str()] != *id && self.rows.get(&Owners::at(*id)).await?.is_none()
+            {
+                *name = recovered(name, id.0, TENANT_NAME_LENGTH_MAX);
+            }
+        }
         records.sort_by_key(|it| it.timeline.depth);
         for record in &records {
             let is_last = last_of_name[&name(record)] == record.timeline.id;
@@ -46,7 +56,7 @@ impl CatalogRestore {
                 Ok(None) => {}
                 Ok(Some(now)) => tracing::warn!(tenant, branch, now, "recovered a later branch"),
                 Err(error) if error.kind() == ErrorKind::NotKept => {
-                    tracing::error!(tenant, branch, %error, "cannot recover a later branch");
+                    self.report_loss(&format!("{tenant}/{branch}"), &error).await?;
                 }
                 Err(error) => return Err(error),
             }
@@ -61,14 +71,28 @@ impl CatalogRestore {
             return Ok(None);
         }
         let object = async { self.objects.get(&path).await?.bytes().await }.await.map_err(classify);
-        match object.and_then(|object| members_object::branch_record(&path, &object)) {
+        let record = object.and_then(|object| members_object::branch_record(&path, &object));
+        let nameless = || Error::not_found("it has had a writer, but its branch was not recorded");
+        match record.and_then(|record| record.ok_or_else(nameless)) {
             // One object must not keep all tenants waiting.
             Err(error) if matches!(error.kind(), ErrorKind::Damaged | ErrorKind::NotFound) => {
-                tracing::error!(%path, %error, "cannot recover a later branch");
+                self.report_loss(path.as_ref(), &error).await?;
                 Ok(None)
             }
-            record => record,
+            record => record.map(Some),
         }
+    }
+
+    async fn report_loss(&self, branch: &str, error: &Error) -> Result<()> {
+        tracing::error!(branch, %error, "cannot recover a later branch");
+        let entry = &AuditEntry::new(None, AuditEntry::BRANCH_LOST, branch).with_detail(error);
+        let record = self.rows.transact(|transaction| async move {
+            if !self.is_finished(&transaction).await? {
+                transaction.put(entry);
+            }
+            Ok(())
+        });
+        record.await
     }
 
     /// Returns what the branch is called now, or `None` if there was nothing to do.

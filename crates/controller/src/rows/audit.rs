@@ -22,6 +22,9 @@ pub struct AuditEntry {
 }
 
 impl AuditEntry {
+    /// The action for a later branch that an old catalog could not adopt.
+    pub const BRANCH_LOST: &str = "branch.lose";
+
     /// An entry in the cluster's own log. With no `caller`, Silt acted because something fell due.
     pub fn new(caller: Option<Caller>, action: &str, target: impl Display) -> Self {
         let time = Timestamp::now();

@@ -158,6 +158,13 @@ pub struct DeletionHold {
     pub newest_timeline: Option<Timestamp>,
 }
 
+impl DeletionHold {
+    /// A lost catalog needs no timeline that was made after it.
+    pub fn covers(&self, timeline: &super::Timeline) -> bool {
+        timeline.created_at <= self.newest_timeline
+    }
+}
+
 impl Row for DeletionHold {
     const TABLE: &str = "deletion-hold";
 

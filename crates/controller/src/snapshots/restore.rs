@@ -9,6 +9,7 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
+use silt_api::AuditEvent;
 use silt_base::{Context, Error, ErrorKind, Result};
 use silt_catalog::{Catalog, Entry, batches};
 use silt_objects::{Objects, classify};
@@ -17,7 +18,8 @@ use super::{Snapshot, format};
 use crate::bootstrap::{CatalogRollbackGuard, EditionCopies};
 use crate::migrations;
 use crate::rows::{
-    Appointment, Cluster, Founder, Key, Restoring, Row, Rows, UnvouchedRestore, Version, encode,
+    Appointment, AuditEntry, CLUSTER_LOG, Cluster, Founder, Key, Restoring, Row, Rows,
+    UnvouchedRestore, Version, encode,
 };
 
 const TRANSACTIONS_AT_ONCE: usize = 16;
@@ -33,6 +35,8 @@ pub struct Restored {
     pub rows: usize,
     /// Whether the cluster had changed the catalog after the snapshot.
     pub has_lost_changes: bool,
+    /// The later branches that have had a writer, and could not be brought back.
+    pub lost_branches: Vec<AuditEvent>,
 }
 
 /// Restores the snapshot called `name`, or else the newest. It writes nothing to object storage, so
@@ -47,10 +51,22 @@ pub async fn restore(
     let (snapshot, contents) = fetch(objects, name).await?;
     let (draft, rows) = (Catalog::in_memory()?, contents.len());
     fill(&draft, contents).await?;
+    let lost_before = lost_branches(&draft).await?;
     let has_lost_changes = make_current(&draft, objects, snapshot, accepts_loss).await?;
+    let mut lost_branches = lost_branches(&draft).await?;
+    lost_branches.retain(|it| lost_before.iter().all(|earlier| earlier.id != it.id));
     let entries = draft.range("", "", usize::MAX).await?.into_iter();
     fill(catalog, entries.map(|entry| (entry.key, entry.value.into()))).await?;
-    Ok(Restored { snapshot, rows, has_lost_changes })
+    Ok(Restored { snapshot, rows, has_lost_changes, lost_branches })
+}
+
+async fn lost_branches(draft: &Catalog) -> Result<Vec<AuditEvent>> {
+    let log = Rows::new(draft.clone()).unguarded().all(AuditEntry::at(CLUSTER_LOG, "")).await?;
+    Ok(log
+        .into_iter()
+        .map(|it| it.event)
+        .filter(|it| it.action == AuditEntry::BRANCH_LOST)
+        .collect())
 }
 
 /// Migrates `draft`, and accepts it if it is old. Returns whether it was.

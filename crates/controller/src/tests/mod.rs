@@ -9,6 +9,7 @@ mod fixture;
 mod half_working;
 mod imports;
 mod interruptions;
+mod later_branches;
 mod lost_answers;
 mod migrations;
 mod object_storage;

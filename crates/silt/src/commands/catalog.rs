@@ -108,12 +108,24 @@ async fn list(context: &Context, objects: &Objects) -> Result<()> {
 }
 
 fn report(context: &Context, restored: Restored) -> Result<()> {
-    let Restored { snapshot, rows, has_lost_changes } = restored;
+    let Restored { snapshot, rows, has_lost_changes, lost_branches } = restored;
     let sequel = match has_lost_changes {
         true => "Later changes are undone: go on with \"The catalog\" in docs/runbook.md.",
         false => "Object storage knows of no later change. Start all nodes: acceptors may.",
     };
-    let json = json!({ "snapshot": describe(&snapshot), "rows": rows, "has_lost_changes": has_lost_changes });
+    let json = json!({
+        "snapshot": describe(&snapshot),
+        "rows": rows,
+        "has_lost_changes": has_lost_changes,
+        "lost_branches": lost_branches,
+    });
+    let losses = String::from_iter(
+        lost_branches
+            .iter()
+            .map(|it| format!("\nCannot recover the later branch {}: {}", it.target, it.detail)),
+    );
     let taken_at = time(snapshot.taken_at());
-    context.output.show(&json, format_args!("Restored {rows} rows as of {taken_at}. {sequel}"))
+    context
+        .output
+        .show(&json, format_args!("Restored {rows} rows as of {taken_at}. {sequel}{losses}"))
 }

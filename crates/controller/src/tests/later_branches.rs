@@ -1,0 +1,62 @@
+//! What an old catalog does with the branches and tenants that came after it.
+
+use object_store::ObjectStoreExt;
+use silt_api::CreateTenant;
+use silt_base::{ImageId, Lsn, Membership, PostgresVersion, Shard};
+use silt_objects::first_members_path;
+
+use super::fixture::{Fixture, START, name};
+use crate::Controller;
+use crate::branches::BranchPath;
+use crate::rows::{AuditEntry, CLUSTER_LOG, DeletionHold, Image, RequestId, Tenant, Timeline};
+use crate::tenants::Origin;
+
+#[tokio::test]
+async fn the_newest_tenant_of_a_name_gets_it_back() {
+    let fixture = Fixture::new().await;
+    let Controller { tenants, branches, history, rows, .. } = &fixture.controller;
+    let (backup, mut ids) = (fixture.back_up().await, Vec::new());
+    for request in [2, 3].map(RequestId::new) {
+        let image = Image { id: ImageId(1), position: START, postgres: PostgresVersion::V15 };
+        let wanted = CreateTenant::named("later");
+        let tenant = &tenants.create(&wanted, Origin::Empty(image), request).await.unwrap();
+        let main = branches.timeline(BranchPath { tenant, name: "main" }).await.unwrap();
+        let main = Timeline { membership: Some(Membership::UNKNOWN), ..main };
+        history.search.store_first_members(&main, None).await.unwrap();
+        rows.write(|transaction| transaction.delete(Tenant::at("later"))).await.unwrap();
+        ids.push(tenant.facts.id);
+    }
+
+    let Controller { tenants, .. } = fixture.accept(&backup).await;
+    assert_eq!(tenants.get("later").await.unwrap().facts.id, ids[1]);
+    let older = format!("later-recovered-{:08x}", ids[0].0 as u32);
+    assert_eq!(tenants.get(&older).await.unwrap().facts.id, ids[0]);
+}
+
+#[tokio::test]
+async fn a_branch_that_cannot_be_recovered_is_in_the_audit_log() {
+    let fixture = Fixture::new().await;
+    let (search, backup) = (&fixture.controller.history.search, fixture.back_up().await);
+    let fork = || Timeline { membership: Some(Membership::UNKNOWN), ..fixture.main.child(START) };
+    let (nameless, damaged) = (fork(), fork());
+    let path = |it: &Timeline| first_members_path(it.tenant.id, it.id);
+    search.store_first_members(&nameless, None).await.unwrap();
+    search.objects.put(&path(&damaged), "damaged".into()).await.unwrap();
+
+    let Controller { rows, .. } = fixture.accept(&backup).await;
+    let log = rows.all(AuditEntry::at(CLUSTER_LOG, "")).await.unwrap();
+    for lost in [nameless, damaged] {
+        assert!(log.iter().any(|it| it.event.target == path(&lost).as_ref()), "{log:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_deleted_branch_is_uploaded_while_deletions_are_held() {
+    let fixture = Fixture::new().await;
+    let Fixture { controller, main, .. } = &fixture;
+    let owner = controller.shards.claim(name("first"), main.tenant.id, Shard::WHOLE).await.unwrap();
+    fixture.end_after_an_upload().await;
+    fixture.put(&DeletionHold { lost: 1, newest_timeline: main.created_at }).await;
+    let confirm = controller.uploader.confirm(main.reference(), Shard::WHOLE, owner, Lsn(300));
+    assert_eq!(confirm.await, Ok(Lsn(300)));
+}
