@@ -25,8 +25,11 @@ impl ClusterVersion {
     /// What a restore from a backup has undone, or has brought back, is not trusted without proof.
     pub const SAFE_RESTORES: Self = Self(4);
 
+    /// What the log and object storage claim to hold is checked against more that is stored beside it.
+    pub const CHECKED_HISTORY: Self = Self(5);
+
     /// The versions at which this program can be a node.
-    pub const SUPPORTED: RangeInclusive<Self> = Self::DRAINING..=Self::SAFE_RESTORES;
+    pub const SUPPORTED: RangeInclusive<Self> = Self::DRAINING..=Self::CHECKED_HISTORY;
 
     /// Fails with `Conflict` unless a program that supports `range` can join a cluster at `self`.
     pub fn check_within(self, range: &RangeInclusive<Self>) -> Result<()> {

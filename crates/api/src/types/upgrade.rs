@@ -31,6 +31,6 @@ pub struct UpgradeNode {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct FinishUpgrade {
-    /// One more than the present one.
+    /// One that every node supports.
     pub cluster_version: u32,
 }

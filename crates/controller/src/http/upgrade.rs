@@ -37,7 +37,7 @@ async fn show_upgrade(State(controller): State<Shared>, _: Operator) -> Reply<Up
     Ok(Json(Upgrade { cluster_version, is_ready, nodes }))
 }
 
-/// Raises the cluster version, once every node supports the next. There is no going back afterwards.
+/// Raises the cluster version, once every node supports the new one. There is no going back afterwards.
 #[utoipa::path(post, path = "/v1/upgrade/finish", tag = "nodes", request_body = FinishUpgrade,
     responses((status = OK, body = Done)))]
 async fn finish_upgrade(

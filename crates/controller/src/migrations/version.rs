@@ -42,7 +42,7 @@ impl VersionKeeper {
         Ok(self.note(read.await?.cluster))
     }
 
-    /// Raises the version to `wanted`, which must be the next. Does nothing if it is there already.
+    /// Raises the version to `wanted`. Does nothing if it is there already.
     ///
     /// A node that is down counts too, since it may come back. One that starts with an older program
     /// just before the commit is told the version with its next heartbeat, and exits.
@@ -56,8 +56,8 @@ impl VersionKeeper {
             let refuse = |why: &dyn Display| {
                 Err(Error::conflict(format_args!("cannot go to cluster version {wanted}: {why}")))
             };
-            if wanted.0.checked_sub(1) != Some(present.0) {
-                return refuse(&format_args!("it is {present} now, and rises one at a time"));
+            if wanted < present {
+                return refuse(&format_args!("it is {present} now, and never falls"));
             }
             let nodes = self.rows.all(Key::<Node>::all()).await?;
             let older = nodes.iter().filter(|node| node.newest_cluster_version < wanted);

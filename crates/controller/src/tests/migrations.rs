@@ -333,13 +333,13 @@ async fn the_version_rises_only_when_asked_once_every_node_supports_it_and_its_s
     fixture.put(&Version::new(present, [])).await;
     assert!(refusal(next).await.contains("migrations"));
     fixture.put(&finished).await;
-    assert!(refusal(newest).await.contains("one at a time"));
+    assert!(refusal(ClusterVersion(newest.0 + 1)).await.contains("upgrade or remove"));
     assert_eq!(version.read().await, Ok(present));
-    for wanted in [next, next, newest] {
+    for wanted in [newest, newest] {
         version.raise(wanted, &audit).await.unwrap();
         assert_eq!(rows.get(&Key::<Version>::all()).await.unwrap().unwrap().cluster, wanted);
     }
-    assert!(refusal(next).await.contains("one at a time"));
+    assert!(refusal(next).await.contains("never falls"));
 }
 
 #[tokio::test]

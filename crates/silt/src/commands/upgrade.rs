@@ -39,10 +39,8 @@ impl Command {
             Self::Finish => {
                 let upgrade = client.upgrade().await?;
                 let newest = newest_versions(&upgrade).max().unwrap_or_default();
-                for version in upgrade.cluster_version + 1..=newest {
-                    client.finish_upgrade(version).await?;
-                }
                 let version = newest.max(upgrade.cluster_version);
+                client.finish_upgrade(version).await?;
                 context.output.done(format_args!("The cluster is at version {version}."))
             }
         }
