@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::messages::{self, CancelKey, Message, Opening, SaslStep, Startup, malformed, send, tag};
-use crate::routing::Credential;
+use crate::routing::{self, Credential};
 use crate::session::Attached;
 use crate::tls::{Client, ClientStream, Negotiation, begins_with_handshake};
 use crate::{Gateway, METRICS, addressing, scram};
@@ -199,34 +199,33 @@ async fn authenticate(
     }
     // The password is fetched and salted while the client does its own salting.
     let challenge = async { (challenge(gateway, binding, client).await, Instant::now()) };
-    let ((proof, presented), credential) =
-        tokio::join!(challenge, gateway.router.credential(&login));
+    let ((proof, presented), (mut found, mut took)) =
+        tokio::join!(challenge, timed(gateway.router.credential(&login)));
     let (exchange, proof) = proof?;
-    let check = |credential: Credential| {
-        exchange.finish(&proof, &credential.salted).map(|outcome| (credential, outcome))
-    };
-    let proven = match credential? {
-        // The client may have a newer password than the one remembered.
-        Some(last) if last.is_remembered => match check(last) {
-            None => {
-                gateway.router.confirmed_credential(&login).await.ok().flatten().and_then(check)
-            }
-            proven => proven,
-        },
-        credential => credential.and_then(check),
-    };
-    let Some((credential, outcome)) = proven else {
+    let check = |credential: &Credential| exchange.finish(&proof, &credential.salted);
+    // The client may have a newer password than the one remembered.
+    if matches!(&found, Ok(Some(last)) if last.is_remembered && check(last).is_none()) {
+        (found, took) = timed(gateway.router.confirmed_credential(&login)).await;
+    }
+    let proven = found.map(|found| found.and_then(|it| Some((check(&it)?, it))));
+    let Ok(Some((outcome, credential))) = proven else {
         // Neither the words nor the time of the refusal tell a stranger which branches exist.
         let who: String = login.to_string().chars().take(LOGGED_NAME_LENGTH_MAX).collect();
-        fail_login(peer, &who, presented).await;
+        let padding = if proven.is_err() { routing::padded(took) } else { Duration::ZERO };
+        fail_login(peer, &who, presented + padding).await;
         let Login { tenant, branch, .. } = &login;
-        return Err(Error::denied(format_args!(
+        return proven.and(Err(Error::denied(format_args!(
             "password authentication failed for {tenant}/{branch}, or there is no such branch"
-        )));
+        ))));
     };
     let reply = Message::sasl(SaslStep::Outcome, &outcome).encode();
     let address = SocketAddr::new(peer.ip().to_canonical(), peer.port());
     Ok(Authenticated { credential, reply, address })
+}
+
+async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {
+    let began = Instant::now();
+    (work.await, began.elapsed())
 }
 
 async fn challenge(

@@ -61,6 +61,12 @@ pub struct Credential {
     pub is_remembered: bool,
 }
 
+/// How long a look-up that failed after `took` must seem to have taken. Controllers that hang are
+/// asked twice about a login that is remembered, which would show that it exists.
+pub fn padded(took: Duration) -> Duration {
+    if took < PROMPT { Duration::ZERO } else { PROMPT + PASSWORD_TIMEOUT }
+}
+
 impl Router {
     pub fn new(node: Node, remember_for: Duration) -> Self {
         let remembered = Cache::new(LOGINS_REMEMBERED_MAX);
