@@ -30,7 +30,7 @@ use silt_wire::security::ClusterSecrets;
 use tokio::task::AbortHandle;
 
 use plan::Plan;
-pub use plan::{LocalNode, Shape};
+pub use plan::{LocalNode, MASKING_KEY_VARIABLE, Shape};
 use ports::Claims;
 
 const PLAN_FILE: &str = "cluster.toml";
@@ -52,6 +52,24 @@ impl LocalCluster {
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
+        let cluster = Self::read(dir)?;
+        if !cluster.settings().contains_key(MASKING_KEY_VARIABLE) {
+            return Ok(cluster);
+        }
+        let _one_at_a_time = lock_plan(dir)?;
+        Self::open_locked(dir)
+    }
+
+    /// Also removes a masking key that Silt 0.2 has stored in the plan.
+    fn open_locked(dir: &Path) -> Result<Self> {
+        let mut cluster = Self::read(dir)?;
+        if cluster.plan.settings.remove(MASKING_KEY_VARIABLE).is_some() {
+            cluster.store_plan().context(format_args!("remove a masking key from {PLAN_FILE}"))?;
+        }
+        Ok(cluster)
+    }
+
+    fn read(dir: &Path) -> Result<Self> {
         if !Self::exists_in(dir) {
             return Err(Error::not_found(format_args!(
                 "there is no cluster in {}: run `silt up`, or set SILT_DIR or SILT_URL",
@@ -80,7 +98,8 @@ impl LocalCluster {
             fs::write(dir.join(".gitignore"), "*\n")?;
         }
         let _one_at_a_time = lock_plan(dir)?;
-        let plan = if Self::exists_in(dir) { Self::open(dir)?.plan } else { Plan::new(shape) };
+        let plan =
+            if Self::exists_in(dir) { Self::open_locked(dir)?.plan } else { Plan::new(shape) };
         let mut claims = Claims::default();
         let plan = plan.grown_to(shape, &mut claims)?;
         let cluster =
@@ -96,7 +115,7 @@ impl LocalCluster {
     /// Takes a node out of the cluster in `dir`, so that `silt up` does not start it again.
     pub fn remove_node(dir: &Path, name: NodeName) -> Result<()> {
         let _one_at_a_time = lock_plan(dir)?;
-        let mut cluster = Self::open(dir)?;
+        let mut cluster = Self::open_locked(dir)?;
         cluster.plan.nodes.retain(|node| node.name != name);
         cluster.store_plan()
     }

@@ -13,6 +13,8 @@ use super::ports::Claims;
 const PAGE_SERVERS_AT_FIRST: u16 = 2;
 /// These say which cluster a command talks to. They are no settings of its nodes.
 const CLIENT_VARIABLES: [&str; 4] = ["SILT_DIR", "SILT_URL", "SILT_TOKEN", "SILT_CA_FILE"];
+/// Holds the key that reverses a masked copy's hashes, so no part of a cluster may have it.
+pub const MASKING_KEY_VARIABLE: &str = "SILT_MASKING_KEY";
 
 /// What `silt up` is asked for. A cluster that exists can grow, but keeps its address and its TLS.
 #[derive(Clone, Debug, clap::Args)]
@@ -130,4 +132,5 @@ fn settings_in_environment() -> impl Iterator<Item = (String, String)> {
         .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
         .filter(|(name, _)| name.starts_with("SILT_") || name.starts_with("AWS_"))
         .filter(|(name, _)| !CLIENT_VARIABLES.contains(&name.as_str()))
+        .filter(|(name, _)| name != MASKING_KEY_VARIABLE)
 }

@@ -12,7 +12,7 @@ use tokio::process::Command;
 use tokio::time::sleep;
 
 use super::ports::is_unused;
-use super::{LocalCluster, LocalNode, POLL_INTERVAL};
+use super::{LocalCluster, LocalNode, MASKING_KEY_VARIABLE, POLL_INTERVAL};
 use crate::serve::{PidFile, Process};
 
 const START_PATIENCE: Duration = Duration::from_secs(60);
@@ -100,7 +100,7 @@ impl LocalCluster {
 
     fn command_with_settings(&self) -> Result<std::process::Command> {
         let mut command = std::process::Command::new(std::env::current_exe()?);
-        command.env("SILT_OBJECT_STORE", self.dir.join("objects"));
+        command.env("SILT_OBJECT_STORE", self.dir.join("objects")).env_remove(MASKING_KEY_VARIABLE);
         // A variable that is set now wins over the one that `silt up` was given.
         for (name, remembered) in &self.plan.settings {
             command.env(name, std::env::var(name).as_ref().unwrap_or(remembered));

@@ -6,6 +6,7 @@ mod hostile_imports;
 mod imported_files;
 mod imports;
 mod lockouts;
+mod masking_key;
 mod sandbox;
 mod sanitized_past;
 mod superusers;
