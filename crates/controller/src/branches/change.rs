@@ -99,6 +99,7 @@ impl Branches {
             }
             let (branch, timeline) = self.open(&transaction, path).await?;
             request.caller.require_access(&branch)?;
+            branch.check_may_become(kept.name)?;
             Box::pin(self.check_replaceable(&branch, &timeline)).await?;
             // An operator can restore production even when forks have used up the limit.
             let granted = self.quota.grant(path.tenant, request.caller).await;

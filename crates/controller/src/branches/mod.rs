@@ -182,6 +182,7 @@ impl Branches {
             let (parent, timeline) = Box::pin(self.open_at(&transaction, from, wanted.at)).await?;
             let fork = self.fork_point(&transaction, request.caller, &parent, &timeline, wanted.at);
             let (point, mut eras) = Box::pin(fork).await?;
+            parent.check_may_become(path.name)?;
             let now = Box::pin(self.history.clocks.now()).await?;
             // A reset refuses the times from here on, so this must not be too late.
             let created_at = now.earliest();
@@ -199,7 +200,8 @@ impl Branches {
             eras.inherit(&transaction, &child);
             let mut branch = Branch {
                 label: wanted.label.clone(),
-                has_superuser: tenant.policy.fork_superuser || parent.has_superuser,
+                has_superuser: parent.grants_superuser()
+                    || tenant.policy.fork_superuser && path.name != FIRST_BRANCH,
                 moment: moment.unwrap_or(created_at).max(tenant.created_at),
                 parent: Some((parent.id, parent.name)),
                 expires_at: wanted.ttl_seconds.map(|ttl| now.own + Duration::from_secs(ttl)),

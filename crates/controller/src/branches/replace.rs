@@ -86,7 +86,7 @@ impl Branches {
             }
             Box::pin(self.check_replaceable(&branch, &old)).await?;
             let (other, timeline) = self.open(&transaction, with).await?;
-            if other.has_superuser && !branch.has_superuser {
+            if other.has_superuser && !branch.grants_superuser() {
                 return Err(Error::conflict(format_args!(
                     "`app` is a superuser in {with}, so that cannot replace {path}"
                 )));

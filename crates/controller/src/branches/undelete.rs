@@ -38,6 +38,7 @@ impl Branches {
             if transaction.get(&target.key()).await?.is_some() {
                 return Err(taken(target).context("give it another name"));
             }
+            deleted.branch.check_may_become(target.name)?;
             Box::pin(self.end_sole_writer_of(&deleted)).await?;
             remove(&transaction, &deleted);
             if tenant.policy.sanitizing == Sanitizing::InDoubt {

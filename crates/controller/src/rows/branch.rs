@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_api::{FIRST_BRANCH, Timestamp};
-use silt_base::{Lsn, Result, TenantId, TimelineId, TokenId};
+use silt_base::{Error, Lsn, Result, TenantId, TimelineId, TokenId};
 
 use super::{Clock, Key, Row, TimelineRef};
 
@@ -142,6 +142,23 @@ pub enum Change {
 }
 
 impl Branch {
+    /// Whether its ordinary URL is to be a superuser's. Silt 0.2 let a marked fork become `main`.
+    pub fn grants_superuser(&self) -> bool {
+        self.has_superuser && self.name != FIRST_BRANCH
+    }
+
+    /// Fails if this branch's state may not go on under `name`.
+    pub fn check_may_become(&self, name: &str) -> Result<()> {
+        match name == FIRST_BRANCH && self.grants_superuser() {
+            true => Err(Error::conflict(format_args!(
+                "`app` is a superuser in {}, so that cannot become {name}; undelete {name} and \
+                 restore it instead",
+                self.name
+            ))),
+            false => Ok(()),
+        }
+    }
+
     pub fn rewound(self) -> Self {
         Self { rewinds: self.rewinds + 1, ..self }
     }

@@ -124,7 +124,7 @@ impl Waker {
         let announcement = self.announcements.begin(&fresh.timeline, &branch.name, Some(decision));
         let (waker, tenant, name, host) =
             (self.clone(), tenant.clone(), branch.name.clone(), compute.host);
-        let (disposability, has_superuser) = (branch.disposability, branch.has_superuser);
+        let (disposability, has_superuser) = (branch.disposability, branch.grants_superuser());
         tokio::spawn(async move {
             let path = BranchPath { tenant: &tenant, name: &name };
             let branch =
@@ -335,7 +335,7 @@ impl Waker {
                     is_fork,
                     is_protected,
                     disposability: branch.disposability,
-                    has_superuser: branch.has_superuser,
+                    has_superuser: branch.grants_superuser(),
                 },
                 row,
             ))
