@@ -12,6 +12,7 @@ mod drain;
 mod extract;
 mod held_logs;
 mod nodes;
+mod parameters;
 mod replace;
 mod rescue;
 mod storage;
@@ -102,6 +103,7 @@ pub fn router(controller: Shared) -> Router {
         .merge(transfers::routes())
         .split_for_parts();
     complete(&mut document);
+    let known = parameters::Known::of(&document);
     let document = Json(document);
     let wrong_method = async || {
         let refusal = Refusal(Error::invalid("this path does not take that method"));
@@ -109,6 +111,7 @@ pub fn router(controller: Shared) -> Router {
     };
     let confirm = middleware::from_fn_with_state(controller.clone(), confirmation::confirm_changes);
     api.route_layer(confirm)
+        .route_layer(middleware::from_fn_with_state(known, parameters::refuse_unknown))
         .route_layer(middleware::from_fn(count_waits))
         .route("/openapi.json", get(async move || document))
         .route("/health", get(health))
