@@ -94,6 +94,7 @@ mod tests {
     fn many_tenants_together_lock_no_other_out() {
         let admission = Admission::new(4096);
         let new_tenant = || Caller {
+            key_date: silt_api::Timestamp(0),
             token: TokenId::generate(),
             tenant: Some(TenantId::generate()),
             is_forks_only: false,

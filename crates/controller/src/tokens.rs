@@ -35,11 +35,13 @@ impl Tokens {
     pub async fn authenticate(
         &self,
         id: TokenId,
+        key_date: Timestamp,
         tenant: Option<TenantId>,
         address: IpAddr,
         certainty: Certainty,
     ) -> Result<Caller> {
-        let check = |transaction| async move { Token::check_in_force(&transaction, id).await };
+        let check =
+            |transaction| async move { Token::check_in_force(&transaction, id, key_date).await };
         let guess = match certainty {
             Certainty::Guessed => check(self.rows.guesses().await?).await.ok(),
             Certainty::Read => None,
@@ -51,7 +53,7 @@ impl Tokens {
         let source = source.map(|(source, _)| source);
         match expires_at.filter(|end| *end <= self.latest_time()) {
             Some(end) => Err(Error::denied(format_args!("the token expired at {end}"))),
-            None => Ok(Caller { token: id, tenant, is_forks_only, source, address }),
+            None => Ok(Caller { token: id, key_date, tenant, is_forks_only, source, address }),
         }
     }
 
@@ -120,7 +122,11 @@ impl Tokens {
                 return Ok(());
             }
             let token = if id == TokenId::FIRST {
-                let (note, created_at) = (String::new(), Timestamp::now());
+                // No wrong clock may spare a key that is in use, or undo an earlier revocation.
+                let earlier = transaction.get(&Token::at(id)).await?.map(|it| it.created_at);
+                let own_key = Timestamp(self.secrets.date_of_key(self.secrets.token()));
+                let dates = [own_key, request.caller.key_date].into_iter().chain(earlier);
+                let (note, created_at) = (String::new(), dates.fold(Timestamp::now(), Ord::max));
                 let token = Token {
                     id,
                     tenant: None,

@@ -115,7 +115,12 @@ async fn answer(
 
 /// Who the request's bearer token was made for. Whether it is revoked is for the caller to check.
 pub fn bearer(node: &Node, headers: &HeaderMap) -> Result<Principal> {
+    node.secrets().verify(&bearer_token(headers))
+}
+
+/// Unchecked, and empty if there is none.
+pub fn bearer_token(headers: &HeaderMap) -> Token {
     let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let token = header.and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default();
-    node.secrets().verify(&Token::from_text(token))
+    Token::from_text(token)
 }

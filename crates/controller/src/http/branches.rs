@@ -89,23 +89,28 @@ async fn update_branch(
     Body(wanted): Body<UpdateBranch>,
 ) -> Reply<Branch> {
     let request = on.call.request.with_body(&wanted);
-    match wanted.disposable {
-        Some(true) => return Err(Error::invalid("no fork can be made disposable").into()),
-        Some(false) => {
-            let branch = controller.branches.get(on.path()).await?;
-            request.caller.require_access(&branch)?;
-            let audit = on.path().audit(request, "branch.make-ordinary");
-            controller.branches.make_ordinary(&branch, Some(&audit)).await?;
+    let (rows, branches) = (&controller.rows, &controller.branches);
+    let update = || async {
+        match wanted.disposable {
+            Some(true) => return Err(Error::invalid("no fork can be made disposable")),
+            Some(false) if !rows.has_receipt(request).await? => {
+                let branch = branches.get(on.path()).await?;
+                request.caller.require_access(&branch)?;
+                let audit = on.path().audit(request, "branch.make-ordinary");
+                branches.make_ordinary(&branch, Some(&audit)).await?;
+            }
+            _ => {}
         }
-        None => {}
-    }
-    let branch = match wanted.ttl_seconds.map(|ttl| ttl.map(Duration::from_secs)) {
-        Some(ttl) => {
-            let set = || controller.branches.set_time_to_live(on.path(), ttl, request);
-            controller.rows.answer(request, set).await?
+        // Only the last step writes the receipt.
+        match wanted.ttl_seconds.map(|ttl| ttl.map(Duration::from_secs)) {
+            Some(ttl) => branches.set_time_to_live(on.path(), ttl, request).await,
+            None => {
+                let branch = branches.get(on.path()).await?;
+                rows.put_receipt(request).await.map(|()| branch)
+            }
         }
-        None => controller.branches.get(on.path()).await?,
     };
+    let branch = rows.answer(request, update).await?;
     Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
 }
 

@@ -39,13 +39,23 @@ async fn start_compute(
     on: OnBranch,
     Body(wanted): Body<StartCompute>,
 ) -> Reply<Compute> {
-    let occasion = if wanted.takeover {
-        Occasion::Takeover(on.call.request)
+    let rows = &controller.rows;
+    let (compute, info) = if wanted.takeover {
+        // Its receipt names no body, or a controller of Silt 0.2 would refuse a repeat.
+        let wake = || controller.waker.wake(on.path(), Occasion::Takeover(on.call.request));
+        rows.answer(on.call.request, wake).await?
     } else {
-        Occasion::Start(on.call.request)
+        let request = on.call.request.with_body(&wanted);
+        let find = |transaction| async move { Receipt::find(&transaction, request).await };
+        let wake = || async {
+            if rows.transact(find).await?.is_some_and(|receipt| receipt.body.is_none()) {
+                return Err(Error::conflict("this Idempotency-Key was used for a takeover"));
+            }
+            let woken = controller.waker.wake(on.path(), Occasion::Start(request)).await?;
+            rows.put_receipt(request).await.map(|()| woken)
+        };
+        rows.answer(request, wake).await?
     };
-    let wake = || controller.waker.wake(on.path(), occasion);
-    let (compute, info) = controller.rows.answer(on.call.request, wake).await?;
     Ok(Json(show(&on, &compute, info)))
 }
 

@@ -9,10 +9,10 @@ use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use silt_api::IDEMPOTENCY_KEY;
-use silt_base::{Error, ErrorKind};
+use silt_api::{IDEMPOTENCY_KEY, Timestamp};
+use silt_base::{Error, ErrorKind, TokenId};
 use silt_wire::Principal;
-use silt_wire::http::Connection;
+use silt_wire::http::{Connection, bearer_token};
 use silt_wire::security::{fail_login, log_failed_login};
 use tokio::time::Instant;
 use utoipa::IntoParams;
@@ -53,8 +53,8 @@ impl Call {
 
     /// [`Call::reach`] for a caller whose token has only been guessed.
     async fn read_and_reach(&self, controller: &Shared, name: &str) -> Result<Tenant, Error> {
-        let Caller { token, tenant, address, .. } = self.caller;
-        controller.tokens.authenticate(token, tenant, address, Certainty::Read).await?;
+        let Caller { token, key_date, tenant, address, .. } = self.caller;
+        controller.tokens.authenticate(token, key_date, tenant, address, Certainty::Read).await?;
         self.reach(controller, name).await
     }
 
@@ -79,7 +79,11 @@ async fn authenticate(
     let (peer, presented) = (connection.peer, Instant::now());
     let refusal = match silt_wire::http::bearer(&controller.node, &parts.headers) {
         Ok(Principal::Api { id, tenant }) => {
-            let caller = controller.tokens.authenticate(id, tenant, peer.ip(), certainty).await;
+            // Only the first operator's token needs that second look at its signature.
+            let date = || controller.node.secrets().date_of_key(&bearer_token(&parts.headers));
+            let key_date = Timestamp(if id == TokenId::FIRST { date() } else { 0 });
+            let caller =
+                controller.tokens.authenticate(id, key_date, tenant, peer.ip(), certainty).await;
             if caller.as_ref().is_err_and(|error| error.kind() == ErrorKind::Denied) {
                 log_failed_login(peer, &format!("token {id}"));
             }

@@ -17,7 +17,8 @@ const HELD_UP_MAX: Duration = Duration::from_secs(RECEIPTS_KEPT_FOR.as_secs() / 
 const REFUSAL_BYTES_MAX: usize = 500;
 
 /// A token is good while its row is there and not revoked. The first operator's token, which is
-/// made before there is a catalog, needs no row and gets one only to be revoked.
+/// made before there is a catalog, needs no row and gets one only to be revoked. Each signing key
+/// has such a token, and that row revokes those of the keys from up to its `created_at`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Token {
     pub id: TokenId,
@@ -42,10 +43,18 @@ impl Token {
     }
 
     /// The token's limits. `transaction` then commits only while it is not revoked.
-    pub async fn check_in_force(transaction: &Transaction, id: TokenId) -> Result<TokenLimits> {
+    pub async fn check_in_force(
+        transaction: &Transaction,
+        id: TokenId,
+        key_date: Timestamp,
+    ) -> Result<TokenLimits> {
         match transaction.get(&Self::at(id)).await? {
             Some(Self { is_revoked: false, limits, .. }) => Ok(limits),
-            None if id == TokenId::FIRST => Ok(TokenLimits::default()),
+            row if id == TokenId::FIRST
+                && row.as_ref().is_none_or(|it| it.created_at < key_date) =>
+            {
+                Ok(TokenLimits::default())
+            }
             _ => Err(Error::denied("the token was revoked")),
         }
     }
@@ -67,6 +76,8 @@ impl Row for Token {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Caller {
     pub token: TokenId,
+    /// For a first operator's token, when the key that signed it came into use.
+    pub key_date: Timestamp,
     /// The one tenant that the caller reaches. An operator has none, and reaches all.
     pub tenant: Option<TenantId>,
     /// Only ever set together with `tenant`.
@@ -89,7 +100,7 @@ impl Caller {
     /// `tenant` as it is now. `transaction` then commits only while that is so, and while the
     /// caller's token is in force.
     pub async fn reconfirm(self, transaction: &Transaction, tenant: &Tenant) -> Result<Tenant> {
-        let token = Token::check_in_force(transaction, self.token);
+        let token = Token::check_in_force(transaction, self.token, self.key_date);
         Ok(tokio::try_join!(token, tenant.check_alive(transaction))?.1)
     }
 
@@ -177,7 +188,11 @@ impl RequestId {
     #[cfg(test)]
     pub fn new(id: u128) -> Self {
         let (token, address) = (TokenId::FIRST, IpAddr::from([127, 0, 0, 1]));
-        Self::by(Caller { token, tenant: None, is_forks_only: false, source: None, address }, id)
+        let key_date = Timestamp(0);
+        Self::by(
+            Caller { token, key_date, tenant: None, is_forks_only: false, source: None, address },
+            id,
+        )
     }
 
     /// Adds the parsed body, so that a repeat may differ in spacing and in the order of its fields.
@@ -232,6 +247,23 @@ impl Receipt {
 }
 
 impl Rows {
+    /// Whether `request` has taken effect. It fails as [`Receipt::find`] does.
+    pub async fn has_receipt(&self, request: RequestId) -> Result<bool> {
+        let find = |transaction| async move { Receipt::find(&transaction, request).await };
+        Ok(request.arrived.is_some() && self.transact(find).await?.is_some())
+    }
+
+    /// For a request whose effect is no one transaction, and is safe to repeat.
+    pub async fn put_receipt(&self, request: RequestId) -> Result<()> {
+        let put = |transaction| async move {
+            if Receipt::find(&transaction, request).await?.is_none() {
+                transaction.put(&Receipt::new(request));
+            }
+            Ok(())
+        };
+        if request.arrived.is_some() { self.transact(put).await } else { Ok(()) }
+    }
+
     /// Has `act` answer `request`, and makes a refusal final: another copy of the request may be
     /// held up on its way, and would act on whatever has the name by then.
     pub async fn answer<T, F>(&self, request: RequestId, act: impl Fn() -> F) -> Result<T>
@@ -244,7 +276,8 @@ impl Rows {
             outcome => return outcome,
         };
         let record = self.transact(|transaction| async move {
-            Token::check_in_force(&transaction, request.caller.token).await?;
+            Token::check_in_force(&transaction, request.caller.token, request.caller.key_date)
+                .await?;
             if let Some(receipt) = transaction.get(&Receipt::at(request.id)).await? {
                 return Ok(receipt.refusal.is_none());
             }

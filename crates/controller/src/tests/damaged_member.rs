@@ -73,7 +73,9 @@ async fn a_damaged_member_revives_no_token() {
     let (fixture, _members) = lose_write(|_| key.clone(), revoke).await;
     let (tokens, address) = (&fixture.controller.tokens, [127, 0, 0, 1].into());
     let answer = eventually("the catalog answers", async || {
-        let answer = tokens.authenticate(TokenId::FIRST, None, address, Certainty::Read).await;
+        let answer = tokens
+            .authenticate(TokenId::FIRST, silt_api::Timestamp(0), None, address, Certainty::Read)
+            .await;
         Some(answer.map_err(|error| error.kind())).filter(|it| *it != Err(ErrorKind::Unavailable))
     });
     assert_eq!(answer.await, Err(ErrorKind::Denied));

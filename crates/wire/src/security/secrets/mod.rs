@@ -43,6 +43,9 @@ pub struct Secrets {
     /// After a rotation: what was derived from before, so that nothing derived changes.
     first_seed: Option<String>,
     first_private_key: Option<String>,
+    /// When a rotation switched to each verifying key, in microseconds since 1970. These only rise.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    switched_at: BTreeMap<String, u64>,
 }
 
 /// What it takes to recognize the certificates and tokens of one set of secrets.
@@ -73,6 +76,13 @@ impl Secrets {
             Some(other) => verify(&other.verifying_key),
             None => Err(refusal),
         })
+    }
+
+    /// When the key that signed `token` came into use, in microseconds since 1970. It is zero for
+    /// a cluster's first key, and for one that Silt 0.2 switched to.
+    pub fn date_of_key(&self, token: &Token) -> u64 {
+        let has_signed = |key| BASE64.decode(key).is_ok_and(|key| token.verify(&key).is_ok());
+        self.switched_at.iter().find(|(key, _)| has_signed(*key)).map_or(0, |(_, time)| *time)
     }
 
     /// Makes credentials. Only controllers can.
@@ -192,6 +202,7 @@ impl ClusterSecrets {
                 also_trusted: None,
                 first_seed: None,
                 first_private_key: None,
+                switched_at: BTreeMap::new(),
             };
             roles.insert(role, secrets);
         }

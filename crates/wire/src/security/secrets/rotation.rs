@@ -4,6 +4,7 @@
 //! another still trusts it and is trusted by it. A step that was interrupted can be repeated.
 
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use silt_base::{Error, Result};
 
@@ -115,6 +116,10 @@ impl Secrets {
         }
         let old = std::mem::replace(self, next);
         self.also_trusted = Some(old.trust());
+        let before = old.switched_at.get(&old.verifying_key).copied().unwrap_or_default();
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        self.switched_at.insert(old.verifying_key, before);
+        self.switched_at.entry(self.verifying_key.clone()).or_insert(now.max(before + 1));
         self.first_seed = old.first_seed.or(old.signing_seed);
         self.first_private_key = old.first_private_key.or(Some(old.private_key));
         Ok(())
