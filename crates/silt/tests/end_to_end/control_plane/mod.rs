@@ -22,6 +22,7 @@ mod restored_catalog;
 mod retention;
 mod round_trips;
 mod single_failures;
+mod slips;
 mod snapshots;
 mod stamps;
 mod times;

@@ -1,6 +1,8 @@
 //! Secrets can be replaced while the cluster runs, and the old ones then open nothing.
 
 use silt_testkit::{Cluster, Session, postgres_program, run};
+use tokio_postgres::NoTls;
+use tokio_postgres::error::SqlState;
 
 #[tokio::test]
 async fn a_new_password_ends_the_old_ones_sessions_and_leaves_other_branches_alone() {
@@ -95,4 +97,47 @@ async fn a_branch_takes_writes_after_each_restart_of_a_rotation() {
     stale.env("SILT_URL", cluster.api_urls().await).env("SILT_TOKEN", old_token);
     let refusal = run(stale.env("SILT_CA_FILE", secrets.join("authority.pem"))).await.stderr;
     assert!(refusal.contains("not from this cluster"), "{refusal}");
+}
+
+#[tokio::test]
+async fn without_a_controller_a_new_password_and_a_missing_branch_get_the_same_answer() {
+    let cluster = Cluster::start_embedded().await;
+    cluster.create_tenant("shop").await;
+    cluster.silt("branch rotate-password shop/main").await;
+    let new = cluster.url("shop/main").await;
+    cluster.kill_node("controller-1").await;
+    for url in [&new, &new.replace(".main", ".missing")] {
+        let refusal = tokio_postgres::connect(url, NoTls).await.err().unwrap();
+        assert_eq!(refusal.code(), Some(&SqlState::CANNOT_CONNECT_NOW), "{refusal:?}");
+    }
+}
+
+#[tokio::test]
+async fn only_a_new_signing_key_brings_an_operator_s_token_that_is_not_revoked() {
+    let cluster = Cluster::start_embedded().await;
+    let rotate = async |steps: &[&str]| {
+        for step in steps {
+            cluster
+                .silt(&format!("secrets rotate {}/secrets {step}", cluster.dir().display()))
+                .await;
+        }
+        cluster.silt("down").await;
+        cluster.silt("up --detach").await;
+        cluster.secret("operator.token")
+    };
+    let (api, first) = (cluster.api().await, cluster.secret("operator.token"));
+    let is_revoked = async |token: &str| match api.with_token(Some(token)).tokens().await {
+        Err(error) if error.to_string().contains("revoked") => true,
+        listed => listed.map(|_| false).unwrap(),
+    };
+    cluster.silt("token revoke 0").await;
+    let kept = rotate(&["prepare --host localhost --keep-tokens", "switch", "retire"]).await;
+    assert!(is_revoked(&kept).await);
+
+    let second = rotate(&["prepare --host localhost", "switch"]).await;
+    assert_eq!([is_revoked(&first).await, is_revoked(&second).await], [true, false]);
+    let third = rotate(&["retire", "prepare --host localhost", "switch"]).await;
+    assert_eq!([is_revoked(&second).await, is_revoked(&third).await], [false, false]);
+    cluster.silt("token revoke 0").await;
+    assert_eq!([is_revoked(&second).await, is_revoked(&third).await], [true, true]);
 }
