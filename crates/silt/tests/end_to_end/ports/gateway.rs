@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::{SinkExt, StreamExt, TryStreamExt};
 use silt_testkit::{Cluster, Session, Signal, postgres_program, run, send_signal, until};
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{AsyncMessage, Config, NoTls};
 
 async fn refusal(url: &str) -> String {
@@ -62,18 +63,19 @@ async fn the_password_of_a_read_only_url_opens_nothing_else() {
         urls.extend([cluster.url(&past).await, cluster.url(&format!("{past} --admin")).await]);
     }
     urls.extend([cluster.url("shop/main").await, cluster.url("shop/main --admin").await]);
-    let each_opens_only_itself = async || {
+    let each_opens_only_itself = async |answer: SqlState| {
         for url in &urls {
             Session::connect(url).await;
             for other in urls.iter().filter(|other| *other != url) {
-                assert_wrong_password(&with_password_of(other, url)).await;
+                let login = tokio_postgres::connect(&with_password_of(other, url), NoTls).await;
+                assert_eq!(login.err().unwrap().code(), Some(&answer));
             }
         }
     };
-    each_opens_only_itself().await;
-    // The gateway now goes by what it remembers.
+    each_opens_only_itself(SqlState::INVALID_PASSWORD).await;
+    // The gateway now goes by what it remembers, and cannot know that no other password is newer.
     cluster.kill_node("controller-1").await;
-    each_opens_only_itself().await;
+    each_opens_only_itself(SqlState::CANNOT_CONNECT_NOW).await;
 }
 
 #[tokio::test]
