@@ -13,8 +13,8 @@ Controllers ping hosts, and one that reaches fewer than another is unfit and doe
 **Tests.** The controller's `tests/half_working.rs`. Each fails with the planted bug `controller-trusts-its-own-view`.
 
 **Cost.** Two pings a second from each controller to each host. With several controllers, a start on a host that has
-just died moves only once the others miss it too, in about a second. A branch whose compute stops on a host that only gateways reach
-does not wake until `--gone-after`.
+just died moves only once the others miss it too, in about a second.
 
-**Open.** That last cost breaks the promise that others take a cut-off node's work. No controller can tell such a compute from one that still serves clients. The gateway can, since the host
-tells it so, but passing that on takes a new message, and was not tried. `a_branch_whose_compute_ends_on_a_host_that_only_gateways_reach_wakes_on_another` is expected to fail.
+**Later.** A branch whose compute ended on a host that only gateways reach did not wake until `--gone-after`, as a model's outside test of that lead showed. A refused session is no proof, since
+the compute may be saving. So while a wake takes long, the gateway asks the host whether it is over, and passes that on for its id alone. A controller heeds it only if none reaches the host.
+It costs a quick wake nothing. The test is `a_branch_whose_compute_ends_on_a_host_that_only_gateways_reach_wakes_on_another`.

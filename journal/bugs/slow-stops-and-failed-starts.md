@@ -17,6 +17,6 @@ the quick restart of an only host. `silt status` shows a host in a long stop as 
 
 **Cost.** A branch whose stop is held up is now unreachable until that ends, where it used to move after a few seconds. The host's other branches move as soon as they have stopped.
 
-**Left.** A start that fails after its checkpoint is still a crash, and so is a displacement that finds no other victim.
+**Left.** A start that failed after its checkpoint was still a crash, and so was a displacement that found no other victim. Both were [mended later](stops-that-became-crashes.md).
 
 **Tests.** `compute/slow_stops`, and `host/displacement.rs`.

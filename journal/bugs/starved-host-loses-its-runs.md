@@ -12,3 +12,7 @@ disposable, and those are left for 15 s on a host that is broken but heard. Gate
 if it opens a new connection while the host counts as down.
 
 **Test.** `a_run_outlives_a_few_seconds_in_which_its_host_fails_link_checks`.
+
+**Later,** after a model's review of the known bugs: for those 15 s a primary is left too, while its host shows within 1.5 s that it reaches its quorum and page servers. That delays the move off a host
+that is really cut off by as much. A host that is silent altogether for 2.5 s still loses its sessions, since nobody can tell it from a dead one.
+The test is `a_host_that_only_fails_pings_for_a_few_seconds_keeps_its_sessions`.

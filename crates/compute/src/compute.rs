@@ -1,24 +1,23 @@
-//! The life of one compute: its start, its background work and its end.
+//! The life of one compute: its background work and its end.
+
+mod start;
 
 use std::os::unix::fs::MetadataExt;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant, SystemTime};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use silt_base::scheduling::Slice;
 use silt_base::timing::{Timing, WaitCounter, Waited};
-use silt_base::{Context, Error, ErrorKind, Lineage, Result, planted};
+use silt_base::{Error, ErrorKind, Lineage, Result, planted};
 use silt_log_client::Writer;
 use silt_page_cache::PageCaches;
-use silt_page_client::{PageClient, Servers};
-use silt_postgres::directory::{Access, Boot, Snapshot};
-use silt_postgres::legacy::{stale_brin, unlogged_indexes};
+use silt_page_client::Servers;
 use silt_preload_protocol::PAGE_BYTES;
 use silt_wire::Dialer;
-use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
+use silt_wire::protocol::compute::ComputeInfo;
 use silt_wire::transport::lanes::Lanes;
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
@@ -27,20 +26,21 @@ use tokio_util::sync::CancellationToken;
 use crate::legacy::{HostIdentity, Repair, STOPS_OF_0_2};
 use crate::metrics::METRICS;
 use crate::options::Options;
-use crate::postmaster::{Endpoints, LogTail, Postmaster, Roles, Spares, Statistics};
+use crate::postmaster::{LogTail, Postmaster, Roles, Spares, Statistics};
 use crate::requests::Requests;
 use crate::scratch_disk::{Allotment, Disk};
 use crate::session::Sessions;
 use crate::stop::CleanStop;
 use crate::storage::{self, Storage};
 use crate::termination::Termination;
-use crate::wal::{self, LargeRecordLimiter, Role, Wal, until_room};
+use crate::wal::{LargeRecordLimiter, Role, Wal, until_room};
 
 const VACUUM_CHECK: Duration = Duration::from_secs(5);
 /// The idle timeout after a [`Repair`] that failed, which the next compute tries again.
 const REPAIR_RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// Ingest goes on after this.
 const INGEST_AHEAD_PATIENCE: Duration = Duration::from_secs(1);
+const STORAGE_CHECK_PATIENCE: Duration = Duration::from_millis(1500);
 
 /// What a host lends to each of its computes.
 pub struct HostServices {
@@ -57,74 +57,6 @@ pub struct HostServices {
     pub page_caches: Arc<PageCaches>,
 }
 
-/// The moment of its timeline at which a compute begins. It is also the first floor.
-struct Origin {
-    role: Role,
-    storage: Arc<Storage>,
-    snapshot: Snapshot,
-    boot: Boot,
-    has_stale_brin: bool,
-    has_opened_databases: bool,
-}
-
-impl Origin {
-    async fn claim(spec: &ComputeSpec, host: &HostServices, dialer: &Dialer) -> Result<Self> {
-        let client = page_client(spec, host, dialer);
-        let open = async |lsn| {
-            let storage = Storage::new(&host.page_caches, client.clone(), lsn, spec);
-            let is_repaired = async {
-                let is_sound = !spec.is_from_0_1 || planted::is_on("brin-is-trusted");
-                Ok(is_sound || stale_brin::is_repaired(&storage, lsn).await?)
-            };
-            let directories_max = host.options.loaded_databases_max as usize;
-            let snapshot = Snapshot::read_up_to(&storage, lsn, directories_max);
-            let state = tokio::try_join!(snapshot, is_repaired);
-            Ok::<_, Error>((state.context("read its state")?, storage))
-        };
-        // A first writer nearly always begins at the fork, but only the election can say so.
-        let fork = spec.lineage.timeline.start;
-        let early =
-            async { Ok(OptionFuture::from(spec.is_first_writer.then(|| open(fork))).await) };
-        let election = Role::claim(
-            spec,
-            host.identity.holder(spec.id),
-            dialer,
-            &host.options,
-            &host.wal_lanes,
-        );
-        let ((role, lsn), early) = tokio::try_join!(election, early)?;
-        let ((snapshot, is_repaired), mut storage) = match early.filter(|_| lsn == fork) {
-            Some(opened) => opened?,
-            None => open(lsn).await?,
-        };
-        let access = if role.writer().is_some() { Access::Write } else { Access::Read };
-        let boot = snapshot.boot(access, SystemTime::now());
-        storage.hides_brin_summaries = !is_repaired && role.writer().is_none();
-        let has_stale_brin = !is_repaired && role.writer().is_some();
-        let has_opened_databases = role.writer().is_some()
-            && unlogged_indexes::has_opened_databases(&storage, &snapshot).await?;
-        Ok(Self {
-            role,
-            storage: Arc::new(storage),
-            snapshot: snapshot.for_listings(),
-            boot,
-            has_stale_brin,
-            has_opened_databases,
-        })
-    }
-
-    /// A writer's WAL gets the made-up shutdown checkpoint that Postgres starts from.
-    fn append_checkpoint(&self) -> Result<()> {
-        let Self { role, boot, storage, .. } = self;
-        if let Some(writer) = role.writer()
-            && writer.append(boot.run.clone())? != boot.boundary.end
-        {
-            return Err(Error::damaged(format_args!("no record ends at {}", storage.started_at)));
-        }
-        Ok(())
-    }
-}
-
 /// A Postgres that accepts connections.
 pub struct Compute {
     pub label: String,
@@ -133,6 +65,8 @@ pub struct Compute {
     pub has_superuser: bool,
     pub is_protected: AtomicBool,
     pub ready_at: Instant,
+    pub displaced_at: OnceLock<Instant>,
+    stop_advanced_at: Mutex<Option<Instant>>,
     /// Its host adds the one wait, since that includes the wait for a place.
     pub start: WaitCounter,
     opening: Waited,
@@ -151,113 +85,6 @@ pub struct Compute {
 }
 
 impl Compute {
-    /// Replays and copies nothing: Postgres finds WAL that ends in a shutdown checkpoint.
-    /// `dialer` bears the compute's credentials. It gives up when `closing` ends, unless its
-    /// checkpoint has taken over unlogged data, which only its own stop can save again.
-    pub async fn start(
-        spec: &ComputeSpec,
-        host: &HostServices,
-        dialer: &Dialer,
-        closing: Termination,
-        elected: &SetOnce<Writer>,
-    ) -> Result<Arc<Self>> {
-        let claim = Waited::during(Box::pin(Origin::claim(spec, host, dialer)));
-        let (origin, opening) = closing.interrupt(claim).await?;
-        let origin = origin?;
-        let writer = origin.role.writer().cloned();
-        writer.clone().map(|writer| elected.set(writer));
-        // Before the checkpoint, so that a host that cannot run Postgres loses no unlogged data.
-        let spare = closing.interrupt(host.spares.take(&origin.boot.postmaster_config)).await??;
-        origin.append_checkpoint()?;
-        let has_unlogged_data = origin.snapshot.has_unlogged_data();
-        let checkpoint = origin.boot.boundary.end;
-        let launch = Self::launch(spec, host, origin, spare, closing.clone());
-        let compute = match writer.filter(|_| has_unlogged_data) {
-            // Changes to that data need no WAL, so no client may come while a crash could still
-            // lose the checkpoint, and bring the saved data back.
-            Some(writer) => tokio::try_join!(launch, writer.wait_saved(checkpoint))?.0,
-            None => closing.interrupt(launch).await??,
-        };
-        Ok(Self { opening, ..compute }.begin_background_work())
-    }
-
-    async fn launch(
-        spec: &ComputeSpec,
-        host: &HostServices,
-        Origin { role, storage, snapshot, boot, has_stale_brin, has_opened_databases }: Origin,
-        (postmaster, endpoints): (Postmaster, Endpoints),
-        closing: Termination,
-    ) -> Result<Self> {
-        let (postmaster, tenant) = (Arc::new(postmaster), spec.lineage.tenant);
-        let termination = &postmaster.termination;
-        let wal = Arc::new(Wal::new(&boot, role, postmaster.control.clone(), termination.clone()));
-        let needs_repair =
-            has_stale_brin || has_opened_databases || snapshot.doubted_epoch().is_some();
-        let requests = Arc::new(Requests::new(
-            storage.clone(),
-            wal.clone(),
-            postmaster.control.clone(),
-            snapshot,
-            host.options.read_timeout,
-            termination.clone(),
-        ));
-        let mut compute = Self {
-            label: spec.label.clone(),
-            lineage: spec.lineage.clone(),
-            is_fork: spec.is_fork,
-            has_superuser: spec.has_superuser,
-            is_protected: false.into(),
-            ready_at: Instant::now(),
-            start: WaitCounter::default(),
-            opening: Waited::default(),
-            options: host.options.clone(),
-            sessions: Arc::new(Sessions::new(closing, postmaster.clone(), requests.clone())),
-            allotment: Mutex::new(host.scratch_disk.allot(tenant, termination.clone())),
-            roles: Roles::default(),
-            repaired: SetOnce::new_with((!needs_repair).then_some(Ok(()))),
-            has_stale_brin,
-            has_opened_databases,
-            storage,
-            wal,
-            postmaster,
-            requests,
-        };
-        let earlier = || host.statistics.load(spec.lineage.timeline.id, compute.storage.started_at);
-        let (postmaster_config, statistics) =
-            (boot.postmaster_config.clone(), compute.wal.writer().and_then(|_| earlier()));
-        compute.postmaster.bind(boot, statistics, spec.is_fork).await?;
-        compute.set_protected(spec.is_protected);
-        compute.share_disk();
-        compute.serve(endpoints, host)?;
-        compute.postmaster.ready().await?;
-        compute.requests.note_start();
-        host.spares.restock(&postmaster_config);
-        compute.ready_at = Instant::now();
-        Ok(compute)
-    }
-
-    /// Answers the library, which lets Postgres go on with its start.
-    fn serve(&self, endpoints: Endpoints, host: &HostServices) -> Result<()> {
-        let Endpoints { channels, evictions, wal: wal_socket } = endpoints;
-        let (storage, wal, termination) = (&self.storage, &self.wal, self.termination());
-        termination.spawn(self.requests.clone().open_channels(channels));
-        termination.spawn(wal.clone().confirm_for_sessions());
-        let scratch = self.postmaster.scratch.clone();
-        termination.spawn(storage::judge_evictions(
-            storage.clone(),
-            wal.clone(),
-            scratch,
-            evictions,
-        ));
-        let slice = if self.is_fork { Slice::Long } else { Slice::Short };
-        wal::receive(
-            wal.clone(),
-            wal_socket,
-            host.large_records.turns_for(self.lineage.tenant, self.is_fork),
-            slice,
-        )
-    }
-
     fn begin_background_work(self) -> Arc<Self> {
         let compute = Arc::new(self);
         let termination = compute.termination();
@@ -303,6 +130,14 @@ impl Compute {
         }
     }
 
+    /// Has it stop cleanly. Others may start before that is over, so if memory then runs out, the
+    /// kernel is to take its processes as early as a fork's.
+    pub fn displace(&self, reason: Error) {
+        self.displaced_at.get_or_init(Instant::now);
+        self.postmaster.set_protected(false);
+        self.sessions.closing.end(reason);
+    }
+
     /// Blocks while it reads `/proc`.
     pub fn memory_bytes(&self) -> u64 {
         self.postmaster.memory_bytes()
@@ -314,10 +149,15 @@ impl Compute {
         self.postmaster.scratch.metadata().map_or(0, |it| it.blocks() * BLOCK_BYTES)
     }
 
+    /// Whether it is stopping to free the host's disk.
+    pub fn has_given_up_disk(&self) -> bool {
+        self.allotment.lock().has_given_way()
+    }
+
     /// Tells the host's disk what the scratch file takes, and the library what it may take.
     pub fn share_disk(&self) {
         let taken = self.disk_bytes();
-        let Ok(bounds) = self.allotment.lock().resize(taken) else { return };
+        let bounds = self.allotment.lock().resize(taken);
         let pages = |bytes| u32::try_from(bytes / PAGE_BYTES as u64).unwrap_or(u32::MAX);
         self.postmaster.control.scratch_limit.store(pages(bounds.limit), Relaxed);
         self.postmaster.control.scratch_target.store(pages(bounds.target), Relaxed);
@@ -336,6 +176,8 @@ impl Compute {
             is_fork: self.is_fork,
             idle_for: self.sessions.idle_for(),
             timing: self.timing().into(),
+            has_unlogged_data: self.has_unlogged_data(),
+            stop_stalled_for: self.stop_advanced_at.lock().map(|at| at.elapsed()),
         }
     }
 
@@ -350,25 +192,18 @@ impl Compute {
         }
     }
 
-    /// Stops a writer cleanly, and keeps its statistics. The sessions must be closing. Fails only if
-    /// unlogged data is lost.
+    /// Stops a writer cleanly, and keeps its statistics. The sessions must be closing.
     pub async fn wind_down(&self, shelf: Arc<Statistics>) -> Result<()> {
         let Some(clean_stop) = self.clean_stop() else { return Ok(()) };
-        if let Err(error) = clean_stop.run().await {
+        clean_stop.run().await.inspect_err(|error| {
             let has_unlogged_data = clean_stop.has_unlogged_data();
             tracing::warn!(compute = self.label, %error, has_unlogged_data, "its stop is a crash");
-            if has_unlogged_data {
-                let loss = "the compute has stopped, but could not save its unlogged tables";
-                return Err(Error::conflict(format_args!("{loss}: {error}")));
-            }
-        } else if let Ok(file) = self.postmaster.statistics() {
-            let timeline = self.lineage.timeline.id;
-            let saved = clean_stop.writer.saved();
-            let stored =
-                tokio::task::spawn_blocking(move || shelf.store(timeline, saved, file)).await;
-            if let Ok(Err(error)) = stored {
-                tracing::warn!(compute = self.label, %error, "cannot keep its statistics");
-            }
+        })?;
+        let (timeline, saved) = (self.lineage.timeline.id, clean_stop.writer.saved());
+        if let Ok(file) = self.postmaster.statistics()
+            && let Err(error) = shelf.keep(timeline, saved, file).await
+        {
+            tracing::warn!(compute = self.label, %error, "cannot keep its statistics");
         }
         Ok(())
     }
@@ -381,6 +216,14 @@ impl Compute {
         tokio::spawn(async move { page_servers.ingest(saved, INGEST_AHEAD_PATIENCE).await });
     }
 
+    /// Succeeds once its quorum and its page servers have answered.
+    pub async fn check_storage(&self) -> Result<()> {
+        let page_servers = self.storage.client.with_deadline(STORAGE_CHECK_PATIENCE);
+        let pages = page_servers.ingest(self.storage.floor(), STORAGE_CHECK_PATIENCE);
+        let both = async { tokio::try_join!(self.wal.role.confirm(), pages).map(drop) };
+        timeout(STORAGE_CHECK_PATIENCE, both).await.map_err(Error::unavailable)?
+    }
+
     /// `None` for a read-only compute.
     fn clean_stop(&self) -> Option<CleanStop<'_>> {
         let Self { label, wal, storage, sessions, requests, postmaster, .. } = self;
@@ -388,6 +231,7 @@ impl Compute {
             || self.repaired.get().is_some_and(Result::is_ok);
         Some(CleanStop {
             writer: wal.writer()?,
+            advanced_at: &self.stop_advanced_at,
             are_indexes_sound: is_sound && !planted::is_on(STOPS_OF_0_2),
             label,
             wal,
@@ -464,13 +308,4 @@ impl Compute {
         let ask = async { self.sessions.open_admin().await?.is_vacuuming().await };
         self.wal.writer().is_some() && matches!(timeout(VACUUM_CHECK, ask).await, Ok(Ok(true)))
     }
-}
-
-/// Begins to connect, so that it is ready by the time the election is won.
-fn page_client(spec: &ComputeSpec, host: &HostServices, dialer: &Dialer) -> PageClient {
-    let servers = host.servers.with_dialer(dialer.clone());
-    let client = PageClient::for_compute(servers, spec.lineage.clone(), spec.routes.clone());
-    client.begin_with(&spec.stand_ins);
-    client.connect_early();
-    client.with_deadline(host.options.read_timeout)
 }

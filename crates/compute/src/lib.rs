@@ -23,10 +23,12 @@
 //! | `limits` | tells the library at which sizes to fail a statement |
 //! | `postmaster` | starts Postgres in a sandbox, ahead of need |
 //! | `scratch_disk` | shares the disk among the computes' scratch files |
+//! | `disk_work` | keeps calls that a stalled disk would block off the runtime's threads |
 //! | `memory` | tells how much of the machine's memory is free |
 //! | `termination` | ends all parts of a compute together |
 
 mod compute;
+mod disk_work;
 mod host;
 mod legacy;
 mod limits;

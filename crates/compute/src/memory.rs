@@ -1,4 +1,4 @@
-//! How much of the machine's memory is free.
+//! How much of the machine's memory is free, or of the container's.
 
 use std::fs;
 
@@ -18,10 +18,18 @@ impl Memory {
             let line = memory.lines().find_map(|line| line.strip_prefix(name))?;
             Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
         };
-        Self {
+        let machine = Self {
             total: bytes("MemTotal:").unwrap_or(0),
             available: bytes("MemAvailable:").unwrap_or(u64::MAX),
-        }
+        };
+        silt_sandbox::memory_limits(machine.total).into_iter().fold(machine, |least, limit| Self {
+            total: least.total.min(limit.total),
+            available: least.available.min(limit.available),
+        })
+    }
+
+    pub fn count_as_free(&mut self, bytes: u64) {
+        self.available = self.available.saturating_add(bytes);
     }
 
     pub fn deficit(self) -> u64 {

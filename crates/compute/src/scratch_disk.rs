@@ -4,12 +4,15 @@
 //! tenant that holds most gives way. So a compute never loses room to another tenant while its own
 //! holds less than an equal share. Each is told how far it can grow before that turn would be its
 //! own, which lets it evict pages, or fail a statement, long before.
+//!
+//! A compute gives way by a clean stop. Its scratch leaves the ledger at once, so that one which is
+//! slow to go costs no other its place, and counts from then on as another program's file does.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use silt_base::{Error, Result, TenantId};
+use silt_base::{Error, TenantId};
 
 use crate::termination::Termination;
 
@@ -48,7 +51,7 @@ struct Ledger {
 struct Account {
     tenant: TenantId,
     bytes: u64,
-    termination: Termination,
+    closing: Termination,
 }
 
 /// One scratch's room, until it is dropped.
@@ -64,18 +67,18 @@ impl Disk {
         Arc::new(Self { ample, budget_max: budget, ledger })
     }
 
-    /// `termination` is ended if the scratch must give way.
-    pub fn allot(self: &Arc<Self>, tenant: TenantId, termination: Termination) -> Allotment {
+    /// `closing` is ended if the scratch must give way.
+    pub fn allot(self: &Arc<Self>, tenant: TenantId, closing: Termination) -> Allotment {
         let mut ledger = self.ledger.lock();
         ledger.last_id += 1;
         let id = ledger.last_id;
-        ledger.accounts.insert(id, Account { tenant, bytes: 0, termination });
+        ledger.accounts.insert(id, Account { tenant, bytes: 0, closing });
         Allotment { disk: self.clone(), id, bytes: 0 }
     }
 
     /// Takes note of how much the file system has left, which other programs change too.
     ///
-    /// `taken` is what all scratches hold, measured after `available`. The ledger's own figures are
+    /// `taken` is what the ledger's scratches hold, measured after `available`. Its own figures are
     /// older, so what was written since would be in neither, and would lower the budget.
     pub fn note_available(&self, available: u64, taken: u64) {
         let reachable = available + taken;
@@ -90,19 +93,24 @@ impl Disk {
 }
 
 impl Allotment {
-    /// Takes note that the scratch holds `bytes`, and returns what it may hold from now on. Fails if
-    /// this is the scratch that must give way.
-    pub fn resize(&mut self, bytes: u64) -> Result<Bounds> {
+    /// Takes note that the scratch holds `bytes`, and returns what it may hold from now on. That of a
+    /// compute which is stopping is spared, since Postgres must write its buffers.
+    pub fn resize(&mut self, bytes: u64) -> Bounds {
         let ledger = &mut *self.disk.ledger.lock();
-        ledger.accounts.get_mut(&self.id).ok_or_else(gave_way)?.bytes = bytes;
-        ledger.held = ledger.held + bytes - self.bytes;
-        let has_grown = bytes > std::mem::replace(&mut self.bytes, bytes);
-        while has_grown && ledger.held > ledger.budget {
-            if ledger.evict_heaviest() == Some(self.id) {
-                return Err(gave_way());
+        if let Some(account) = ledger.accounts.get_mut(&self.id) {
+            account.bytes = bytes;
+            let is_staying = account.closing.check().is_ok();
+            ledger.held = ledger.held + bytes - self.bytes;
+            let mut needs_room = bytes > std::mem::replace(&mut self.bytes, bytes) && is_staying;
+            while needs_room && ledger.held > ledger.budget {
+                needs_room = ledger.evict_heaviest() != Some(self.id);
             }
         }
-        Ok(ledger.bounds(self.id, self.disk.ample))
+        ledger.bounds(self.id, self.disk.ample)
+    }
+
+    pub fn has_given_way(&self) -> bool {
+        !self.disk.ledger.lock().accounts.contains_key(&self.id)
     }
 }
 
@@ -128,18 +136,20 @@ impl Ledger {
         held
     }
 
+    /// One that is stopping anyway goes first.
     fn evict_heaviest(&mut self) -> Option<u64> {
         let tenants = self.by_tenant();
-        let weight = |account: &Account| (tenants[&account.tenant], account.bytes);
+        let weight = |it: &Account| (it.closing.check().is_err(), tenants[&it.tenant], it.bytes);
         let (&id, _) = self.accounts.iter().max_by_key(|(_, account)| weight(account))?;
-        let Account { bytes, termination, .. } = self.accounts.remove(&id)?;
+        let Account { bytes, closing, .. } = self.accounts.remove(&id)?;
         self.held -= bytes;
-        termination.end(gave_way());
+        closing.end(gave_way());
         Some(id)
     }
 
     fn bounds(&self, id: u64, ample: Bounds) -> Bounds {
-        let Some(account) = self.accounts.get(&id) else { return ample };
+        let staying = self.accounts.get(&id).filter(|it| it.closing.check().is_ok());
+        let Some(account) = staying else { return ample };
         let mut limit = account.bytes + self.budget.saturating_sub(self.held);
         let mut target = ample.target;
         if self.is_crowded() {
@@ -186,7 +196,7 @@ mod tests {
     fn holding(disk: &Arc<Disk>, tenant: u128, mebibytes: u64) -> (Allotment, Termination) {
         let termination = Termination::default();
         let mut allotment = disk.allot(TenantId(tenant), termination.clone());
-        allotment.resize(mebibytes * MIB).unwrap();
+        allotment.resize(mebibytes * MIB);
         (allotment, termination)
     }
 
@@ -195,15 +205,15 @@ mod tests {
         let disk = Disk::new(AMPLE, 100 * MIB);
         let mut forks = [20, 25, 20, 1].map(|mebibytes| holding(&disk, 1, mebibytes));
         let (mut other, termination) = holding(&disk, 2, 34);
-        assert_eq!(other.resize(34 * MIB).unwrap().limit, 50 * MIB);
-        other.resize(50 * MIB).unwrap();
+        assert_eq!(other.resize(34 * MIB).limit, 50 * MIB);
+        other.resize(50 * MIB);
         let is_alive = forks.each_ref().map(|(_, termination)| termination.check().is_ok());
         assert_eq!(is_alive, [true, false, true, true]);
-        assert!(forks[1].0.resize(0).is_err());
+        assert!(forks[1].0.has_given_way() && forks[1].0.resize(40 * MIB) == AMPLE);
 
         // By now it is the heaviest itself, and may only have what is free.
-        assert_eq!(other.resize(50 * MIB).unwrap().limit, 59 * MIB);
-        assert!(other.resize(60 * MIB).is_err() && termination.check().is_err());
+        assert_eq!(other.resize(50 * MIB).limit, 59 * MIB);
+        assert!(other.resize(60 * MIB) == AMPLE && termination.check().is_err());
         drop((forks, other));
         assert_eq!(disk.ledger.lock().held, 0);
     }
@@ -212,9 +222,9 @@ mod tests {
     fn bounds_narrow_as_the_file_system_fills() {
         let disk = Disk::new(AMPLE, u64::MAX);
         let (mut allotment, _) = holding(&disk, 1, 10);
-        assert_eq!(allotment.resize(10 * MIB), Ok(AMPLE));
+        assert_eq!(allotment.resize(10 * MIB), AMPLE);
         disk.note_available(40 * MIB, 10 * MIB);
-        assert_eq!(allotment.resize(10 * MIB), Ok(Bounds { limit: 40 * MIB, target: 5 * MIB }));
+        assert_eq!(allotment.resize(10 * MIB), Bounds { limit: 40 * MIB, target: 5 * MIB });
     }
 
     #[test]
@@ -222,8 +232,8 @@ mod tests {
         let disk = Disk::new(AMPLE, u64::MAX);
         let (mut allotment, _) = holding(&disk, 1, 10);
         disk.note_available(90 * MIB, 10 * MIB);
-        assert_eq!(allotment.resize(10 * MIB).unwrap().limit, 80 * MIB);
+        assert_eq!(allotment.resize(10 * MIB).limit, 80 * MIB);
         disk.note_available(30 * MIB, 70 * MIB);
-        assert_eq!(allotment.resize(70 * MIB).unwrap().limit, 80 * MIB);
+        assert_eq!(allotment.resize(70 * MIB).limit, 80 * MIB);
     }
 }

@@ -2,13 +2,17 @@
 //!
 //! The last thing that the postmaster does is to list those pages. The host reads them, and appends
 //! them to the WAL behind the shutdown checkpoint.
+//!
+//! A stop that gave up would be a crash, so Postgres may take any time. Only a fence, lost storage or
+//! a kill cuts it short.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use silt_base::{Error, Result};
 use silt_log_client::Writer;
 use silt_postgres::directory::{RelationPath, StopLog};
@@ -23,14 +27,12 @@ use crate::session::Sessions;
 use crate::storage::{Storage, read_slot};
 use crate::wal::Wal;
 
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long Postgres may take to shut down, and then between two lists. A stop that gives up on it
-/// is a crash: that costs statistics and a few values of sequences, or else unlogged tables.
-const PATIENCE: Duration = Duration::from_secs(3);
-const PATIENCE_FOR_UNLOGGED: Duration = Duration::from_secs(60);
-/// For the shutdown and the save together. `silt down` and the systemd unit wait longer.
-const TIMEOUT: Duration = Duration::from_secs(20);
-const TIMEOUT_FOR_UNLOGGED: Duration = Duration::from_secs(600);
+/// By then Postgres has written its asynchronous commits unasked.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+/// Storage that gives no page for this long counts as lost. That costs statistics and a few values of
+/// sequences, or else unlogged tables.
+const STORAGE_PATIENCE: Duration = Duration::from_secs(20);
+const STORAGE_PATIENCE_FOR_UNLOGGED: Duration = Duration::from_secs(600);
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(250);
 const PAGE_SERVER_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -44,6 +46,8 @@ pub struct CleanStop<'a> {
     pub postmaster: &'a Arc<Postmaster>,
     /// Whether no unlogged index still awaits its [`crate::legacy::Repair`].
     pub are_indexes_sound: bool,
+    /// When it began, or last saved some pages.
+    pub advanced_at: &'a Mutex<Option<Instant>>,
 }
 
 impl CleanStop<'_> {
@@ -66,29 +70,25 @@ impl CleanStop<'_> {
 
     /// Returns once a quorum has all of it. The postmaster then waits to be killed.
     pub async fn run(&self) -> Result<()> {
+        *self.advanced_at.lock() = Some(Instant::now());
         if let Err(error) = self.flush().await {
             tracing::warn!(compute = self.label, %error, "asynchronous commits may be unsaved");
         }
-        let (patience, limit) = match self.has_unlogged_data() {
-            true => (PATIENCE_FOR_UNLOGGED, TIMEOUT_FOR_UNLOGGED),
-            false => (PATIENCE, TIMEOUT),
-        };
         self.wal.expect_shutdown();
         self.postmaster.control.is_stopping.store(1, Release);
         self.postmaster.shut_down();
         let save = async {
-            let appended = self.append_leftovers(patience).await;
+            let appended = self.append_leftovers().await;
             self.writer.wait_saved(self.writer.end()).await.and(appended)
         };
-        let saved = self.postmaster.termination.interrupt(timeout(limit, save)).await?;
-        saved.map_err(|_| Error::unavailable("saving took too long"))?
+        self.postmaster.termination.interrupt(save).await?
     }
 
     /// Saves the commits that `synchronous_commit=off` has left in Postgres's memory. The shutdown
     /// does so too, if the host cannot log in, but any session can hold that up.
     async fn flush(&self) -> Result<()> {
+        self.sessions.cut_off().await;
         let flush = async {
-            self.sessions.cut_off().await;
             self.sessions.open_admin().await?.flush_wal().await?;
             self.wal.save().await
         };
@@ -96,12 +96,8 @@ impl CleanStop<'_> {
         flushed.map_err(Error::unavailable)?
     }
 
-    async fn append_leftovers(&self, patience: Duration) -> Result<()> {
-        let next = async || {
-            let list = timeout(patience, self.requests.next_leftovers()).await;
-            list.map_err(|_| Error::unavailable("Postgres did not shut down in time"))
-        };
-        let mut list = next().await?;
+    async fn append_leftovers(&self) -> Result<()> {
+        let mut list = self.requests.next_leftovers().await;
         let mut log = self.requests.snapshot.stop_log(self.wal.end_at_shutdown()?);
         while !list.is_empty() {
             let pages = try_join_all(list.iter().map(|(path, it)| self.page_of(path, it))).await?;
@@ -109,7 +105,8 @@ impl CleanStop<'_> {
                 add(&mut log, path, leftover, &page)?;
             }
             self.append(log.take_run()).await?;
-            list = next().await?;
+            *self.advanced_at.lock() = Some(Instant::now());
+            list = self.requests.next_leftovers().await;
         }
         self.append(log.finish(self.are_indexes_sound)).await
     }
@@ -121,12 +118,17 @@ impl CleanStop<'_> {
             Leftover::UnloggedPage { block, source } => (*block, source),
             Leftover::OnlyPage(source) => (0, source),
         };
-        loop {
-            match self.read(path, block, source).await {
-                Err(error) if error.is_retryable() => sleep(READ_RETRY_PAUSE).await,
-                page => return page.map(Box::new),
+        let patience =
+            if self.has_unlogged_data() { STORAGE_PATIENCE_FOR_UNLOGGED } else { STORAGE_PATIENCE };
+        let insist = async {
+            loop {
+                match self.read(path, block, source).await {
+                    Err(error) if error.is_retryable() => sleep(READ_RETRY_PAUSE).await,
+                    page => return page.map(Box::new),
+                }
             }
-        }
+        };
+        timeout(patience, insist).await.map_err(|_| Error::unavailable("no page server answers"))?
     }
 
     async fn read(&self, path: &str, block: u32, source: &PageSource) -> Result<Page> {

@@ -1,10 +1,11 @@
 //! Computes as the catalog knows them: stopping them, and ending their leases.
 //!
 //! Unless a compute is meant to stop, its lease ends only on its host's word, or when nobody
-//! reaches that host. Ending it kills the compute.
+//! reaches that host. Ending it stops the compute, and lets a successor fence it.
 
 mod asynchronous;
 mod legacy;
+mod stops;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -26,6 +27,18 @@ use crate::rows::{self, Compute, Key, Row, Rows, Slot, Timeline, Transaction};
 const PROMPT_ANSWER: Duration = Duration::from_secs(2);
 /// A compute that its host has not heard of by now was recorded by a controller that then failed.
 const START_WITHIN: Duration = Duration::from_secs(60);
+
+/// What is known of a compute's end when its lease ends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    /// Its host vouches for its unlogged data, so no earlier crash matters any more.
+    Clean,
+    /// It has lost none, or was meant to.
+    Harmless,
+    Doubtful,
+    /// It may even still run.
+    Unheard,
+}
 
 pub struct Computes {
     rows: Rows,
@@ -88,37 +101,6 @@ impl Computes {
         let answers = join_all(writers.map(|writer| self.inspect(writer))).await;
         let floors = answers.into_iter().map(|answer| answer.map_or(Lsn::ZERO, |info| info.floor));
         Ok(floors.min().unwrap_or(Lsn::MAX))
-    }
-
-    /// Stops a compute and ends its lease. If its host is down, the host is told when it is back.
-    pub async fn stop(&self, compute: &Compute, kill: bool) -> Result<()> {
-        self.stop_and_tell_loss(compute, kill).await.map(drop)
-    }
-
-    /// Also returns why the stop has lost unlogged data, if its host says that it has.
-    async fn stop_and_tell_loss(&self, compute: &Compute, kill: bool) -> Result<Option<Error>> {
-        let host = self.host(compute);
-        match self.nodes.unless_down(compute.host, host.stop(compute.id, kill)).await {
-            Err(loss) if loss.kind() == ErrorKind::Conflict => {
-                self.record_gone(compute).await.map(|()| Some(loss))
-            }
-            Err(error) if !self.nodes.roster().is_down(compute.host) => Err(error),
-            // That one can stop it cleanly.
-            Err(error) if !kill && self.nodes.is_reached_by_another_controller(compute.host) => {
-                Err(error)
-            }
-            Err(_) => self.record_lost(compute).await.map(|()| None),
-            Ok(()) => self.record_gone(compute).await.map(|()| None),
-        }
-    }
-
-    /// Stops the writer and the read-only computes that were started for `timeline`. Returns why
-    /// that has lost unlogged data, if it has.
-    pub async fn stop_all(&self, timeline: TimelineId, kill: bool) -> Result<Option<Error>> {
-        let slots = self.rows.all(Slot::of(timeline)).await?;
-        let computes = slots.iter().flat_map(Slot::computes);
-        let stops = join_all(computes.map(|compute| self.stop_and_tell_loss(compute, kill))).await;
-        stops.into_iter().try_fold(None, |loss, stop| Ok(loss.or(stop?)))
     }
 
     /// Runs `seal` and kills the timeline's computes, where their hosts answer promptly: writers at
@@ -225,18 +207,29 @@ impl Computes {
 
     /// Ends the lease. A compute that still runs is told to stop by the answer to its next report.
     pub async fn record_gone(&self, compute: &Compute) -> Result<()> {
-        self.rows.transact(|transaction| async move { remove(&transaction, compute).await }).await
+        self.end_lease(compute, Ending::Harmless).await
+    }
+
+    /// Like [`Self::record_gone`], for one that may have crashed.
+    pub async fn record_vanished(&self, compute: &Compute) -> Result<()> {
+        self.end_lease(compute, Ending::Doubtful).await
     }
 
     /// Like [`Self::record_gone`], without its host's word that it has ended.
     pub async fn record_lost(&self, compute: &Compute) -> Result<()> {
+        self.end_lease(compute, Ending::Unheard).await
+    }
+
+    /// Notes that a compute, which keeps its lease for now, is about to crash.
+    async fn record_doubt(&self, compute: &Compute) -> Result<()> {
+        let record =
+            |transaction| async move { note(&transaction, compute, Ending::Doubtful).await };
+        self.rows.transact(record).await
+    }
+
+    async fn end_lease(&self, compute: &Compute, ending: Ending) -> Result<()> {
         let record = self.rows.transact(|transaction| async move {
-            if compute.pin.is_none()
-                && let Some(timeline) = transaction.get(&Timeline::at(compute.timeline)).await?
-                && !timeline.has_lost_a_writer
-            {
-                transaction.put(&Timeline { has_lost_a_writer: true, ..timeline });
-            }
+            note(&transaction, compute, ending).await?;
             remove(&transaction, compute).await
         });
         record.await
@@ -249,6 +242,7 @@ impl Computes {
         boot: BootId,
         running: &[ComputeId],
         ended: &[ComputeId],
+        lossy: &[ComputeId],
     ) -> Result<Vec<ComputeAdvice>> {
         let is_newest_run = self.nodes.roster().get(host).is_some_and(|now| now.row.boot == boot);
         let report = Report {
@@ -263,9 +257,10 @@ impl Computes {
         )?;
         let (gone, leased): (Vec<_>, Vec<_>) =
             recorded.into_iter().partition(|compute| report.shows_gone(compute));
-        let end_lease = async |compute: &Compute| {
-            let is_sure = report.ended.contains(&compute.id) || self.confirm_absent(compute).await;
-            if is_sure { self.record_gone(compute).await } else { Ok(()) }
+        let end_lease = async |compute: &Compute| match report.ended.contains(&compute.id) {
+            true if !lossy.contains(&compute.id) => self.record_gone(compute).await,
+            false if !self.confirm_absent(compute).await => Ok(()),
+            _ => self.record_vanished(compute).await,
         };
         try_join_all(gone.iter().map(end_lease)).await?;
 
@@ -275,6 +270,19 @@ impl Computes {
         let advise =
             |id| tenants.get(id).map_or(ComputeAdvice::Stop, |tenant| advice[tenant].clone());
         Ok(running.iter().map(advise).collect())
+    }
+
+    /// Takes a host's word that a compute is over. One that a controller reaches speaks for itself, and
+    /// may have a start on its way.
+    pub async fn hear_through_gateway(&self, host: NodeName, id: ComputeId) -> Result<()> {
+        let is_down = self.nodes.roster().is_down(host);
+        if !is_down || self.nodes.is_reached_by_another_controller(host) {
+            return Ok(());
+        }
+        match self.rows.all(Compute::on(host)).await?.iter().find(|compute| compute.id == id) {
+            Some(compute) => self.record_vanished(compute).await,
+            None => Ok(()),
+        }
     }
 
     /// A report may have waited for any time, so what it leaves out proves nothing. This asks the
@@ -306,6 +314,25 @@ impl Computes {
         };
         Ok(try_join_all(tenants.into_iter().map(advise)).await?.into_iter().collect())
     }
+}
+
+/// Has a writer's timeline remember what is not known of its end.
+async fn note(transaction: &Transaction, compute: &Compute, ending: Ending) -> Result<()> {
+    if compute.pin.is_none()
+        && ending != Ending::Harmless
+        && let Some(timeline) = transaction.get(&Timeline::at(compute.timeline)).await?
+    {
+        let has_lost_a_writer = timeline.has_lost_a_writer || ending == Ending::Unheard;
+        // Whoever has ended the lease already knew better.
+        let may_have_crashed = ending != Ending::Clean
+            && (timeline.may_have_crashed || transaction.get(&compute.key()).await?.is_some());
+        if (has_lost_a_writer, may_have_crashed)
+            != (timeline.has_lost_a_writer, timeline.may_have_crashed)
+        {
+            transaction.put(&Timeline { has_lost_a_writer, may_have_crashed, ..timeline });
+        }
+    }
+    Ok(())
 }
 
 /// Removes a compute's rows, if they are still there.

@@ -165,9 +165,10 @@ impl Service for Controller {
         boot: BootId,
         running: Vec<ComputeId>,
         ended: Vec<ComputeId>,
+        lossy: Option<Vec<ComputeId>>,
     ) -> Result<Vec<ComputeAdvice>> {
         caller.require(&[Role::Compute])?;
-        self.computes.hear_report(host, boot, &running, &ended).await
+        self.computes.hear_report(host, boot, &running, &ended, &lossy.unwrap_or_default()).await
     }
 
     async fn save_server_log(
@@ -209,6 +210,11 @@ impl Service for Controller {
         });
         let (compute, _) = wake.await?;
         Ok(compute.placement())
+    }
+
+    async fn note_over(&self, caller: &Principal, placement: Placement) -> Result<()> {
+        caller.require(&[Role::Gateway])?;
+        self.computes.hear_through_gateway(placement.host, placement.compute).await
     }
 
     async fn locate(

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use silt_base::{Error, ErrorKind, Result, waits};
 use silt_wire::Node;
-use silt_wire::protocol::compute::{Session, SessionRequest, open_session};
+use silt_wire::protocol::compute::{self, Session, SessionRequest, open_session};
 use silt_wire::protocol::control::{Login, Lookup, Password, Placement};
 use tokio::time::{sleep, timeout};
 
@@ -181,17 +181,22 @@ impl Router {
         request: &SessionRequest,
     ) -> Result<(Placement, Session)> {
         let deadline = Instant::now() + ATTACH_PATIENCE;
-        let (mut named, mut is_first) = (proven.placement, true);
+        let (mut named, mut refused, mut is_first) = (proven.placement, None, true);
         loop {
             let was_named = named.is_some();
             let placement = match named.take() {
                 Some(placement) => placement,
-                None => self.ask_to_wake(proven).await?,
+                None => tokio::select! {
+                    biased;
+                    placement = self.ask_to_wake(proven) => placement?,
+                    never = waits::uncounted(self.pass_on_end(refused)) => match never {},
+                },
             };
             let answer = tokio::select! {
                 answer = self.ask_host(placement, request) => answer,
                 moved = waits::uncounted(self.until_moved(proven, placement)) => Err(moved?),
             };
+            refused = matches!(answer, Ok(Err(_))).then_some(placement);
             match answer {
                 Ok(Ok(session)) => {
                     let (password, salted) = (proven.password.clone(), proven.salted.clone());
@@ -219,6 +224,19 @@ impl Router {
     async fn ask_to_wake(&self, proven: &Credential) -> Result<Placement> {
         let (login, password) = (proven.login.clone(), proven.password.clone());
         self.node.control().wake(self.node.name(), login, password).await
+    }
+
+    /// Runs while a wake takes long after a host has `refused` a session. Controllers that do not reach
+    /// that host cannot learn by themselves that its compute is over.
+    async fn pass_on_end(&self, refused: Option<Placement>) -> Infallible {
+        let Some(placement) = refused else { return std::future::pending().await };
+        loop {
+            sleep(SILENT_HOST_CHECK).await;
+            let host = compute::Client::new(self.node.dialer(), placement.host);
+            if host.is_over(placement.compute).await == Ok(true) {
+                self.node.control().note_over(placement).await.ok();
+            }
+        }
     }
 
     /// Runs while a host has not answered. A hung host accepts a request on a connection that is

@@ -14,6 +14,7 @@ mod protocol;
 mod sandbox;
 mod sandboxes;
 
+pub use cgroup::{MemoryLimit, memory_limits};
 pub use directory::Entry;
 pub use launcher::run_launcher_if_asked;
 pub use launcher::seccomp::install as filter_system_calls;

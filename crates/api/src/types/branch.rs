@@ -35,6 +35,9 @@ pub struct Branch {
     /// Its Postgres URL, password included. Lists leave it out, and a forks-only token gets it only
     /// for the forks that such tokens made.
     pub url: Option<String>,
+    /// Only after a restore or a rotation: its compute crashed, and may have emptied unlogged tables.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lost_unlogged_rows: bool,
 }
 
 /// Forks a branch.

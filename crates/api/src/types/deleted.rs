@@ -30,6 +30,9 @@ pub struct Deletion {
     /// Until when, at least, it can be undeleted. Absent if it is gone for good.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub purge_at: Option<Timestamp>,
+    /// A compute crashed, so unlogged tables may be empty in what is kept.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lost_unlogged_rows: bool,
 }
 
 /// A branch or a tenant that can be undeleted.

@@ -9,14 +9,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use silt_base::scheduling::RunQueue;
 use silt_base::{Error, Result, TenantId, planted};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::displacement::{self, Holding, Need, Rank, Suspects, is_excessive};
 use super::line::{Line, Ticket};
+use super::load::{IN_USE_PER_CORE, Load, Shortage, YOUTH};
 use crate::compute::Compute;
-use crate::memory::Memory;
 
 /// A host that is short of room stops a compute that has been idle for this long.
 pub const IDLE_ENOUGH_TO_YIELD: Duration = Duration::from_secs(10);
@@ -27,22 +26,14 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(8);
 const DECLINE_AFTER: Duration = Duration::from_millis(500);
 /// Most runs are short, so a place usually frees itself sooner than this.
 const DISPLACE_AFTER: Duration = Duration::from_secs(3);
-/// Any role can make an orderly stop take longer than a start waits. A displaced compute gets this
-/// long for it, by when Postgres has written its asynchronous commits unasked.
-const DISPLACED_STOP_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Any role can make a clean stop take longer than a start waits. So after this long, what a displaced
+/// compute still holds counts only against its own tenant.
+const DISPLACED_STOP_DUE: Duration = Duration::from_millis(1500);
 /// Lets freed memory show before another compute is displaced.
 const DISPLACE_INTERVAL: Duration = Duration::from_millis(500);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
-/// Processors are short when each has this many threads waiting, and this many computes in use.
-const RUNNABLE_PER_CORE: usize = 3;
-const IN_USE_PER_CORE: usize = 4;
 /// No more of one tenant's count against another, so it cannot keep others out by itself.
 const RIVALS_PER_CORE_MAX: usize = IN_USE_PER_CORE / 2;
-/// They are also short when all are wanted, and each has a compute in use that is this young. More
-/// brief runs at once would finish no more of them, and would only hold up commits.
-const YOUTH: Duration = Duration::from_secs(2);
-/// Lets a small host take up many long jobs before their wait in line runs out.
-const YOUNG_ALLOWED_MIN: usize = 8;
 /// Where computes have less than this part of the memory, it is other programs that have taken it.
 const PRODUCTION_POOL_PART: u64 = 4;
 /// What a compute is expected to take, when shares of memory are compared.
@@ -57,7 +48,7 @@ pub struct Admission {
     displacing: tokio::sync::Mutex<Displacing>,
 }
 
-/// Nobody is displaced until the last victims have gone, whoever is first in the line.
+/// Nobody is displaced until the last victims have gone or are overdue, whoever is first in the line.
 #[derive(Default)]
 struct Displacing {
     last_victims: Vec<Weak<Compute>>,
@@ -65,57 +56,6 @@ struct Displacing {
     waiting_for_stop_since: Option<Instant>,
     /// Since a start last got a place.
     suspects: Suspects,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Shortage {
-    Places,
-    Memory,
-    Processors,
-}
-
-/// What the machine and the host are doing at one instant.
-#[derive(Clone, Copy, Default)]
-struct Load {
-    free_places: usize,
-    is_hosting: bool,
-    /// Computes that are starting or answering queries, as far as they count against one start.
-    in_use: usize,
-    young_in_use: usize,
-    runnable_threads: usize,
-    memory: Memory,
-}
-
-impl Load {
-    fn of_machine() -> Self {
-        Self {
-            runnable_threads: RunQueue::open().threads().unwrap_or(0),
-            memory: Memory::of_machine(),
-            ..Self::default()
-        }
-    }
-
-    /// For tests: as if the machine had little memory, and only these computes used it.
-    fn with_little_memory(self, running: &[Arc<Compute>]) -> Self {
-        let total = 512_u64 << 20;
-        let used = running.iter().map(|compute| compute.memory_bytes()).sum();
-        Self { memory: Memory { total, available: total.saturating_sub(used) }, ..self }
-    }
-
-    /// Other programs' load alone never keeps out a compute, since waiting would not help it.
-    fn shortage(self, cores: usize) -> Option<Shortage> {
-        if self.free_places == 0 {
-            Some(Shortage::Places)
-        } else if self.memory.deficit() > 0 && self.is_hosting {
-            Some(Shortage::Memory)
-        } else {
-            let is_crowded = self.runnable_threads >= RUNNABLE_PER_CORE * cores
-                && self.in_use >= IN_USE_PER_CORE * cores;
-            let is_rushed =
-                self.runnable_threads > cores && self.young_in_use >= cores.max(YOUNG_ALLOWED_MIN);
-            (is_crowded || is_rushed).then_some(Shortage::Processors)
-        }
-    }
 }
 
 impl Admission {
@@ -142,18 +82,37 @@ impl Admission {
             loop {
                 ticket.until_first().await;
                 let running = running();
-                let (load, may_press) =
+                let (mut load, may_press) =
                     (self.measure(tenant, &running), Instant::now() >= press_at);
+                let (overdue, running): (Vec<_>, Vec<_>) =
+                    running.into_iter().partition(is_overdue);
+                let (own, others): (Vec<_>, Vec<_>) =
+                    overdue.into_iter().partition(|it| it.lineage.tenant == tenant);
+                let places_max = self.computes_max + others.len();
+                load.free_places = places_max.saturating_sub(self.line.places_taken());
+                if !may_decline && !others.is_empty() {
+                    let held = move || others.iter().map(|it| it.memory_bytes()).sum();
+                    load.memory.count_as_free(tokio::task::spawn_blocking(held).await.unwrap_or(0));
+                }
                 let shortage = load.shortage(self.cores).filter(|it| {
                     *it != Shortage::Processors || !may_press || !self.is_outdone(tenant, &running)
                 });
                 let shortage = match shortage {
-                    None if ticket.take_place(self.computes_max) => return,
+                    None if ticket.take_place(places_max) => return Ok(()),
                     shortage => shortage.unwrap_or(Shortage::Places),
                 };
                 *self.shortage.lock() = shortage;
-                if shortage != Shortage::Processors {
-                    self.relieve(shortage, load, running).await;
+                let holds_up_another =
+                    || self.line.tenants_waiting_for(DISPLACE_AFTER).iter().any(|it| *it != tenant);
+                match shortage {
+                    Shortage::Processors => {}
+                    _ if own.is_empty() => self.relieve(shortage, load, running).await,
+                    // Those behind it may have room, and nobody is displaced for its own tenant's stop.
+                    _ if holds_up_another() => return Err(self.refusal()),
+                    _ => {
+                        let waiting = &mut self.displacing.lock().await.waiting_for_stop_since;
+                        make_room(&running, waiting).await;
+                    }
                 }
                 sleep(RECHECK_INTERVAL).await;
             }
@@ -166,7 +125,7 @@ impl Admission {
         };
         tokio::select! {
             biased;
-            placed = timeout(QUEUE_TIMEOUT, wait) => placed.map_err(|_| self.refusal())?,
+            placed = timeout(QUEUE_TIMEOUT, wait) => placed.map_err(|_| self.refusal())??,
             () = lacks_memory, if may_decline => return Err(Error::conflict(self.refusal())),
         }
         if let Ok(mut displacing) = self.displacing.try_lock() {
@@ -254,7 +213,7 @@ impl Admission {
 
     /// The load that a start of `tenant`'s meets.
     fn measure(&self, tenant: TenantId, running: &[Arc<Compute>]) -> Load {
-        let free_places = self.computes_max - self.line.places_taken();
+        let free_places = self.computes_max.saturating_sub(self.line.places_taken());
         // A start that takes longer is waiting for storage, and must keep no other out.
         let starting = self.line.starts_younger_than(YOUTH);
         let active = || running.iter().filter(|compute| compute.sessions.are_active());
@@ -286,12 +245,11 @@ fn displace(victim: &Compute, shortage: Shortage) {
     tracing::warn!(compute = victim.label, ?shortage, "displaced");
     let reason =
         Error::busy("its host is full, and its tenant has more than a fair share; retry later");
-    victim.sessions.closing.end(reason.clone());
-    let termination = victim.termination().clone();
-    victim.termination().spawn(async move {
-        sleep(DISPLACED_STOP_TIMEOUT).await;
-        termination.end(reason);
-    });
+    victim.displace(reason);
+}
+
+fn is_overdue(compute: &Arc<Compute>) -> bool {
+    compute.displaced_at.get().is_some_and(|at| at.elapsed() >= DISPLACED_STOP_DUE)
 }
 
 fn rank_of(compute: &Compute) -> Rank {
@@ -338,6 +296,7 @@ async fn make_room(running: &[Arc<Compute>], waiting_since: &mut Option<Instant>
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::host::load::YOUNG_ALLOWED_MIN;
 
     #[test]
     fn starts_that_are_stuck_soon_stop_counting() {
@@ -356,27 +315,5 @@ mod tests {
         let count =
             |it| count_against(TenantId(it), [1, 1, 1, 1, 2, 3].map(TenantId).into_iter(), 2);
         assert_eq!([1, 2, 4].map(count), [6, 4, 4]);
-    }
-
-    #[test]
-    fn a_host_is_short_only_of_what_its_own_computes_use() {
-        let calm = Load {
-            free_places: 1,
-            memory: Memory { total: 100, available: 50 },
-            ..Load::default()
-        };
-        let shortage = |load: Load| load.shortage(2);
-        assert_eq!(shortage(Load { in_use: 400, ..calm }), None);
-        assert_eq!(shortage(Load { free_places: 0, ..calm }), Some(Shortage::Places));
-        let crowded = Load { runnable_threads: 90, ..calm };
-        assert_eq!(shortage(Load { in_use: 7, ..crowded }), None);
-        assert_eq!(shortage(Load { in_use: 8, ..crowded }), Some(Shortage::Processors));
-        assert_eq!(shortage(Load { young_in_use: 8, runnable_threads: 2, ..calm }), None);
-        let rushed = Load { young_in_use: 8, runnable_threads: 3, ..calm };
-        assert_eq!(shortage(rushed), Some(Shortage::Processors));
-        assert_eq!(shortage(Load { young_in_use: 7, ..rushed }), None);
-        let cramped = Load { memory: Memory { available: 9, ..calm.memory }, ..calm };
-        assert_eq!(shortage(cramped), None);
-        assert_eq!(shortage(Load { is_hosting: true, ..cramped }), Some(Shortage::Memory));
     }
 }

@@ -27,7 +27,7 @@ pub struct Holding {
     pub tenant: TenantId,
     pub amount: u64,
     pub rank: Rank,
-    /// It may be killed before it has saved that.
+    /// Its stop then takes longer.
     pub has_unlogged_data: bool,
     pub is_stopping: bool,
     pub idle_for: Duration,

@@ -2,32 +2,33 @@
 
 mod admission;
 mod attach;
+mod calls;
 mod credentials;
 mod displacement;
 mod drain;
 mod line;
+mod load;
 mod report;
 mod roster;
 mod scratches;
 mod server_logs;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use silt_base::{ComputeId, Error, ErrorKind, Result, TenantId, TimelineId, waits};
-use silt_consensus::ClaimHolder;
+use silt_base::{Error, ErrorKind, Result, waits};
 use silt_page_cache::PageCaches;
 use silt_page_client::Servers;
-use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec, ServerLog};
+use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec};
 use silt_wire::transport::lanes::Lanes;
 use silt_wire::transport::{Tagged, read_message, write_message};
-use silt_wire::{Access, Incoming, Node, Principal, Role};
+use silt_wire::{Incoming, Node, Role};
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::admission::Admission;
+use self::calls::Calls;
 use self::roster::{Entry, Roster};
 use self::server_logs::ServerLogs;
 use crate::compute::{Compute, HostServices};
@@ -36,11 +37,15 @@ use crate::metrics::METRICS;
 use crate::options::Options;
 use crate::postmaster::{Launcher, Spares, Statistics};
 use crate::scratch_disk::{Bounds, Disk};
-use crate::session;
 
 const STATISTICS_DIRECTORY: &str = "statistics";
 const CACHE_DIRECTORY: &str = "page-cache";
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+/// A host that is ending serves nobody, so it waits only this long for a stop that makes no progress.
+/// `silt down` and the systemd unit wait longer.
+const EXIT_PATIENCE: Duration = Duration::from_secs(45);
+const EXIT_PATIENCE_FOR_UNLOGGED: Duration = Duration::from_secs(600);
+const STUCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Host {
     node: Node,
@@ -52,9 +57,6 @@ struct Host {
     /// Signalled when the controller should hear from this host soon.
     has_news: Notify,
 }
-
-/// The host as its callers see it.
-struct Calls(Arc<Host>);
 
 /// Runs a compute host until `node` stops, and then stops its computes in good order.
 pub async fn run(node: Node, options: Options) -> Result<()> {
@@ -194,14 +196,33 @@ impl Host {
         let entries = self.roster.lock().close();
         let reason = || Error::unavailable("its host is stopping");
         // Each entry is dropped as it stops, since a sandbox lasts as long as its compute is held.
-        let stop = async |entry: Arc<Entry>| entry.stop(reason(), false).await;
+        let stop = async |entry: Arc<Entry>| {
+            tokio::select! {
+                () = entry.stop(reason(), false) => {}
+                () = until_stuck(&entry) => entry.stop(reason(), true).await,
+            }
+        };
         futures::future::join_all(entries.into_iter().map(stop)).await;
+    }
+}
+
+async fn until_stuck(entry: &Entry) {
+    let is_stuck = |info: ComputeInfo| {
+        let patience =
+            if info.has_unlogged_data { EXIT_PATIENCE_FOR_UNLOGGED } else { EXIT_PATIENCE };
+        info.stop_stalled_for >= Some(patience)
+    };
+    loop {
+        sleep(STUCK_CHECK_INTERVAL).await;
+        if let Some(compute) = entry.compute().filter(|it| is_stuck(it.info())) {
+            return tracing::warn!(compute = compute.label, "it does not stop, so it is killed");
+        }
     }
 }
 
 /// Returns once the compute is gone, with the reason.
 async fn live(compute: &Compute, entry: &Entry, host: &HostServices) -> Error {
-    let reason = tokio::select! {
+    let (reason, saved) = tokio::select! {
         reason = compute.termination().ended() => {
             // A delete, a reset or a takeover fences the writer before it is told to stop.
             if matches!(reason.kind(), ErrorKind::NotFound | ErrorKind::Superseded) {
@@ -210,148 +231,24 @@ async fn live(compute: &Compute, entry: &Entry, host: &HostServices) -> Error {
                 METRICS.discarded.inc();
                 tracing::warn!(compute = compute.label, %reason, "discarded");
             }
-            reason
+            (reason.clone(), Err(reason))
         }
         reason = entry.closing.ended() => {
             let wind_down = compute.wind_down(host.statistics.clone());
-            if let Some(Err(loss)) = entry.killed.run_until_cancelled(wind_down).await {
-                entry.loss.set(loss).ok();
-            }
+            let saved = entry.killed.run_until_cancelled(wind_down).await;
             if !entry.killed.is_cancelled() {
                 compute.ingest_ahead();
             }
             tracing::info!(compute = compute.label, %reason, "stopped");
-            reason
+            (reason, saved.unwrap_or_else(|| Err(Error::unavailable("it was killed"))))
         }
     };
+    let loss = saved.err().filter(|_| compute.has_unlogged_data());
+    entry.kept.set(loss.map_or(Ok(()), |cause| Err(compute::unlogged_data_lost(cause)))).ok();
     compute.log().push(None, &format!("SILT:  the compute has stopped: {reason}"), true);
     compute.end(reason.clone(), &entry.killed).await;
     entry.silenced.cancel();
     tracing::info!(compute = compute.label, timing = %compute.timing(), "waited");
     compute.cleared().await;
     reason
-}
-
-impl compute::Service for Calls {
-    async fn start(&self, caller: &Principal, spec: ComputeSpec) -> Result<ComputeInfo> {
-        caller.require(&[Role::Controller])?;
-        let writes = (spec.access == Access::Write).then_some(spec.lineage.timeline.id);
-        let (entry, is_new) = self.0.roster.lock().enrol(spec.id, writes)?;
-        entry.admits_clients.fetch_or(!spec.awaits_announcement, Relaxed);
-        if is_new {
-            tokio::spawn(self.0.clone().tend(spec, entry.clone()));
-        }
-        let compute = entry.started().await?;
-        if entry.closing.check().is_err() {
-            // A controller kills a compute whose start has failed, which would cut its stop short.
-            entry.silenced.cancelled().await;
-        }
-        compute.termination().check().and(entry.closing.check()).map_err(session::over)?;
-        Ok(compute.info())
-    }
-
-    async fn stop(&self, caller: &Principal, id: ComputeId, kill: bool) -> Result<()> {
-        caller.require(&[Role::Controller])?;
-        let reason = Error::unavailable("it was told to");
-        let entry = self.0.roster.lock().find_or_bar(id, &reason);
-        let Some(entry) = entry else { return Ok(()) };
-        entry.stop(reason, kill).await;
-        entry.loss.get().filter(|_| !kill).cloned().map_or(Ok(()), Err)
-    }
-
-    async fn cancel_start(&self, caller: &Principal, id: ComputeId) -> Result<Option<ComputeInfo>> {
-        caller.require(&[Role::Controller])?;
-        let reason = Error::unavailable("its start was cancelled");
-        let entry = self.0.roster.lock().find_or_bar(id, &reason);
-        let Some(entry) = entry else { return Ok(None) };
-        // Only the first outcome counts, so no client gets in between this and the kill.
-        entry.announce(Err(reason.clone()));
-        if let Some(compute) = entry.compute()
-            && compute.termination().check().and(entry.closing.check()).is_ok()
-        {
-            return Ok(Some(compute.info()));
-        }
-        entry.stop(reason, true).await;
-        Ok(None)
-    }
-
-    async fn kill_writers(&self, caller: &Principal, timeline: TimelineId) -> Result<()> {
-        caller.require(&[Role::Controller])?;
-        let mut writers = Vec::from_iter(self.0.roster.lock().entries.values().cloned());
-        writers.retain(|entry| entry.writes == Some(timeline));
-        let kill = |entry: Arc<Entry>| async move {
-            entry.stop(Error::unavailable("it was told to"), true).await;
-        };
-        futures::future::join_all(writers.into_iter().map(kill)).await;
-        Ok(())
-    }
-
-    async fn protect(&self, caller: &Principal, id: ComputeId, is_protected: bool) -> Result<()> {
-        caller.require(&[Role::Controller])?;
-        let entry = self.0.roster.lock().find(id)?;
-        entry.started().await?.set_protected(is_protected);
-        Ok(())
-    }
-
-    async fn answer_for(&self, caller: &Principal, holder: ClaimHolder, kill: bool) -> Result<()> {
-        caller.require(&[Role::Controller])?;
-        self.0.services.identity.check_answers_for(&holder)?;
-        if kill {
-            self.stop(caller, holder.compute, true).await?;
-            self.0.services.identity.outlast(&holder).await;
-        }
-        Ok(())
-    }
-
-    async fn release_claim(&self, caller: &Principal, id: ComputeId) -> Result<()> {
-        self.inspect(caller, id).await?;
-        Err(Error::conflict("only a host of Silt 0.2 releases a claim"))
-    }
-
-    async fn save_commits(&self, caller: &Principal, id: ComputeId) -> Result<()> {
-        caller.require(&[Role::Controller])?;
-        let entry = self.0.roster.lock().find(id)?;
-        let compute = entry.started().await?;
-        compute.wal.save_asynchronous_commits(|| compute.sessions.connect_host()).await
-    }
-
-    async fn forget(&self, caller: &Principal, timeline: TimelineId, is_read: bool) -> Result<()> {
-        caller.require(&[Role::Controller])?;
-        if !is_read {
-            self.0.services.page_caches.forget(timeline).await;
-        }
-        let statistics = self.0.services.statistics.clone();
-        tokio::task::spawn_blocking(move || statistics.forget(timeline))
-            .await
-            .map_err(Error::internal)
-    }
-
-    async fn server_logs(
-        &self,
-        caller: &Principal,
-        timeline: TimelineId,
-    ) -> Result<Vec<ServerLog>> {
-        caller.require(&[Role::Controller])?;
-        Ok(self.0.server_logs.of(timeline))
-    }
-
-    async fn evict(&self, caller: &Principal, tenant: TenantId) -> Result<()> {
-        caller.require(&[Role::Controller])?;
-        self.0.services.page_caches.evict(tenant).await;
-        Ok(())
-    }
-
-    async fn admit_clients(&self, caller: &Principal, id: ComputeId) -> Result<ComputeInfo> {
-        caller.require(&[Role::Controller])?;
-        self.0.roster.lock().find(id)?.admits_clients.store(true, Relaxed);
-        self.inspect(caller, id).await
-    }
-
-    async fn inspect(&self, caller: &Principal, id: ComputeId) -> Result<ComputeInfo> {
-        caller.require(&[Role::Controller])?;
-        let entry = self.0.roster.lock().find(id)?;
-        let compute = entry.started().await.map_err(session::over)?;
-        compute.termination().check().map_err(session::over)?;
-        Ok(compute.info())
-    }
 }

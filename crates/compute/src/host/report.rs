@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use silt_base::{Error, Result};
+use silt_base::{ComputeId, Error, Result};
 use silt_wire::protocol::control::ComputeAdvice;
 use tokio::time::{sleep, timeout};
 
@@ -38,10 +38,12 @@ impl Host {
             let roster = self.roster.lock();
             (roster.entries.clone().into_iter().collect(), roster.unreported.clone().into())
         };
+        let has_lost = |id: &ComputeId| self.roster.lock().has_kept(*id) == Some(false);
+        let lossy = ended.iter().copied().filter(has_lost).collect();
         let running = entries.iter().map(|(id, _)| *id);
         let (control, name) = (self.node.control().with_timeout(REPORT_TIMEOUT), self.node.name());
         let advice = control
-            .report_computes(name, self.node.boot(), running.collect(), ended.clone())
+            .report_computes(name, self.node.boot(), running.collect(), ended.clone(), Some(lossy))
             .await?;
 
         let reported: HashSet<_> = ended.into_iter().collect();
@@ -52,8 +54,9 @@ impl Host {
                     compute.storage.client.set_routes(routes);
                 }
                 (ComputeAdvice::Continue { .. }, None) => {}
+                // It has no lease. If it has a successor too, the fence cuts its stop short.
                 (ComputeAdvice::Stop, _) => {
-                    entry.dismiss(Error::unavailable("its branch has no use for it"), true);
+                    entry.dismiss(Error::unavailable("its branch has no use for it"), false);
                 }
             }
         }

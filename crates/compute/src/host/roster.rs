@@ -28,8 +28,8 @@ pub struct Entry {
     pub killed: CancellationToken,
     /// Set before Postgres starts, if the compute writes.
     pub elected: SetOnce<Writer>,
-    /// Why its stop has lost unlogged data. Set before it is silenced.
-    pub loss: SetOnce<Error>,
+    /// Whether its end has kept its unlogged data. Set before it is silenced, if it has started.
+    pub kept: SetOnce<Result<()>>,
     start: SetOnce<Result<Arc<Compute>>>,
     /// Cancelled once it can neither answer a client nor write WAL. Its processes may still be there.
     pub silenced: CancellationToken,
@@ -62,11 +62,17 @@ impl Entry {
     }
 }
 
+struct Ending {
+    reason: Error,
+    /// As [`Entry::kept`].
+    has_kept: Option<bool>,
+}
+
 /// Invariant: an id is in `entries` or in `endings`, never in both, and never goes back.
 #[derive(Default)]
 pub struct Roster {
     pub entries: HashMap<ComputeId, Arc<Entry>>,
-    endings: HashMap<ComputeId, Error>,
+    endings: HashMap<ComputeId, Ending>,
     /// The keys of `endings`, oldest first.
     ending_order: VecDeque<ComputeId>,
     /// Ended since the last report that a controller took.
@@ -95,7 +101,7 @@ impl Roster {
 
     pub fn find(&self, id: ComputeId) -> Result<Arc<Entry>> {
         let unknown = || Error::not_found("its host does not know it");
-        let ending = || over(self.endings.get(&id).cloned().unwrap_or_else(unknown));
+        let ending = || over(self.endings.get(&id).map_or_else(unknown, |it| it.reason.clone()));
         self.entries.get(&id).cloned().ok_or_else(ending)
     }
 
@@ -108,7 +114,16 @@ impl Roster {
         entry
     }
 
+    /// Whether the compute's end has kept its unlogged data, if that is known.
+    pub fn has_kept(&self, id: ComputeId) -> Option<bool> {
+        match self.entries.get(&id) {
+            Some(entry) => entry.kept.get().map(Result::is_ok),
+            None => self.endings.get(&id)?.has_kept,
+        }
+    }
+
     pub fn retire(&mut self, id: ComputeId, reason: Error) {
+        let has_kept = self.has_kept(id);
         if let Some(entry) = self.entries.remove(&id) {
             entry.silenced.cancel();
         }
@@ -118,7 +133,7 @@ impl Roster {
             self.endings.remove(&oldest);
         }
         self.ending_order.push_back(id);
-        self.endings.insert(id, reason);
+        self.endings.insert(id, Ending { reason, has_kept });
         self.unreported.truncate(ENDINGS_REMEMBERED - 1);
         self.unreported.push_back(id);
     }

@@ -21,7 +21,8 @@ impl Host {
         let running = self.roster.lock().running();
         match rustix::fs::statvfs(self.node.dir()) {
             Ok(found) => {
-                let taken = running.iter().map(|compute| compute.disk_bytes()).sum();
+                let staying = running.iter().filter(|compute| !compute.has_given_up_disk());
+                let taken = staying.map(|compute| compute.disk_bytes()).sum();
                 disk.note_available(found.f_bavail * found.f_frsize, taken);
             }
             Err(error) => tracing::warn!(%error, "cannot tell how full the disk is"),

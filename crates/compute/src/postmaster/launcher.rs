@@ -25,6 +25,7 @@ use tokio_util::task::TaskTracker;
 use super::{
     Endpoints, LogTail, MessageSocket, Postmaster, data_directory, imports, output, settings,
 };
+use crate::disk_work::on_disk;
 use crate::options::Options;
 use crate::termination::Termination;
 
@@ -109,8 +110,9 @@ impl Launcher {
         let postgres = self.programs.get(&version).ok_or_else(missing)?;
         let (termination, ready) = (Termination::default(), CancellationToken::new());
         let directory = self.root.join(ComputeId::generate().to_string());
-        let files = Removal(directory.clone());
-        let scratch = Arc::new(create_scratch(&directory).context(directory.display())?);
+        let files = Removal { directory: directory.clone(), tasks: self.supervisors.clone() };
+        let (scratch, files) = on_disk(move || (create_scratch(&files.directory), files)).await?;
+        let scratch = Arc::new(scratch.context(directory.display())?);
         let (their_output, tenants_output) = pipe::pipe()?;
         let (control, endpoints, sessions, descriptors) =
             self.connect(&scratch, their_output.into_blocking_fd()?)?;
@@ -261,17 +263,23 @@ async fn supervise(
     }
     sandbox.kill();
     sandbox.cleared().await;
-    let _ = tokio::task::spawn_blocking(move || drop(files)).await;
+    drop(files);
 }
 
-/// Removes a directory when it is dropped.
-struct Removal(PathBuf);
+/// Has a directory removed in the background when it is dropped.
+struct Removal {
+    directory: PathBuf,
+    tasks: TaskTracker,
+}
 
 impl Drop for Removal {
     fn drop(&mut self) {
-        // Frees the blocks here, rather than wherever the last descriptor is closed.
-        let _ = File::create(self.0.join(SCRATCH_FILE));
-        remove(&self.0);
+        let directory = std::mem::take(&mut self.directory);
+        self.tasks.spawn(on_disk(move || {
+            // Frees the blocks here, rather than wherever the last descriptor is closed.
+            let _ = File::create(directory.join(SCRATCH_FILE));
+            remove(&directory);
+        }));
     }
 }
 

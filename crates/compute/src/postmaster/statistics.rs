@@ -2,7 +2,7 @@
 //!
 //! Autovacuum goes by these counts, so it would never visit a branch that sleeps before they reach
 //! its thresholds. They are hints, kept on this host's disk without a flush: one that is stale or
-//! lost moves a vacuum, and Postgres itself discards a file that is cut short or of another format.
+//! lost moves a vacuum. Postgres can crash on a damaged one, so each ends with a checksum.
 //!
 //! A file begins with the LSN that was saved when it was written. A compute that starts before
 //! that has had its WAL restored from a backup, and the counts are of work that was undone.
@@ -11,10 +11,18 @@ use std::fs::{self, DirBuilder};
 use std::io::{self, Read};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
+use crc_fast::crc64_nvme;
 use parking_lot::Mutex;
-use silt_base::{Context, Lsn, Result, TimelineId};
+use silt_base::{Context, Error, Lsn, Result, TimelineId};
+use tokio::time::timeout;
 
+use crate::disk_work::on_disk;
+
+/// No start or stop waits longer for a hint.
+const DISK_PATIENCE: Duration = Duration::from_secs(2);
 /// Enough for some 50,000 tables and indexes.
 const FILE_BYTES_MAX: u64 = 16 << 20;
 const DRAFT: &str = "draft";
@@ -36,10 +44,26 @@ impl Statistics {
     }
 
     /// For a compute that begins at `start`.
-    pub fn load(&self, timeline: TimelineId, start: Lsn) -> Option<Vec<u8>> {
+    pub async fn fetch(self: Arc<Self>, timeline: TimelineId, start: Lsn) -> Option<Vec<u8>> {
+        timeout(DISK_PATIENCE, on_disk(move || self.load(timeline, start))).await.ok()?.ok()?
+    }
+
+    /// For a compute whose WAL ends at `saved`.
+    pub async fn keep(
+        self: Arc<Self>,
+        timeline: TimelineId,
+        saved: Lsn,
+        file: fs::File,
+    ) -> Result<()> {
+        let store = on_disk(move || self.store(timeline, saved, file));
+        Ok(timeout(DISK_PATIENCE, store).await.map_err(Error::unavailable)???)
+    }
+
+    fn load(&self, timeline: TimelineId, start: Lsn) -> Option<Vec<u8>> {
         let bytes = fs::read(self.directory.join(timeline.to_string())).ok()?;
+        let (bytes, checksum) = bytes.split_last_chunk()?;
         let (saved, file) = bytes.split_first_chunk()?;
-        if Lsn(u64::from_be_bytes(*saved)) > start {
+        if crc64_nvme(bytes).to_be_bytes() != *checksum || Lsn(u64::from_be_bytes(*saved)) > start {
             self.forget(timeline);
             return None;
         }
@@ -47,17 +71,18 @@ impl Statistics {
     }
 
     /// An empty `file` is one that Postgres did not get to write, and changes nothing.
-    pub fn store(&self, timeline: TimelineId, saved: Lsn, file: impl Read) -> io::Result<()> {
+    fn store(&self, timeline: TimelineId, saved: Lsn, file: impl Read) -> io::Result<()> {
         let mut bytes = saved.0.to_be_bytes().to_vec();
         let length = file.take(FILE_BYTES_MAX).read_to_end(&mut bytes)? as u64;
         if !(1..FILE_BYTES_MAX).contains(&length) {
             return Ok(());
         }
+        bytes.extend(crc64_nvme(&bytes).to_be_bytes());
         let mut written = self.written_since_trim.lock();
         let draft = self.directory.join(DRAFT);
-        fs::write(&draft, bytes)?;
+        fs::write(&draft, &bytes)?;
         fs::rename(draft, self.directory.join(timeline.to_string()))?;
-        *written += length;
+        *written += bytes.len() as u64;
         if *written >= self.bytes_max / TRIMS_PER_LIMIT {
             *written = 0;
             self.trim()?;
@@ -98,7 +123,7 @@ mod tests {
     #[test]
     fn the_oldest_go_first_and_an_empty_file_replaces_nothing() {
         let directory = tempfile::tempdir().unwrap();
-        let shelf = Statistics::open(directory.path().into(), 24).unwrap();
+        let shelf = Statistics::open(directory.path().into(), 40).unwrap();
         let [old, recent, new] = [3, 1, 2].map(TimelineId);
         shelf.store(old, Lsn(1), &b"old"[..]).unwrap();
         let file = fs::File::open(directory.path().join(old.to_string())).unwrap();
@@ -108,6 +133,21 @@ mod tests {
         }
         let kept = [old, recent, new].map(|timeline| shelf.load(timeline, Lsn(1)));
         assert_eq!(kept, [None, Some("abc".into()), Some("def".into())]);
+    }
+
+    #[test]
+    fn no_file_with_a_flipped_bit_is_given_to_postgres() {
+        let directory = tempfile::tempdir().unwrap();
+        let (shelf, id) = (Statistics::open(directory.path().into(), 99).unwrap(), TimelineId(1));
+        shelf.store(id, Lsn(20), &b"counts"[..]).unwrap();
+        let path = directory.path().join(id.to_string());
+        let sound = fs::read(&path).unwrap();
+        for index in 0..sound.len() {
+            let mut damaged = sound.clone();
+            damaged[index] ^= 1;
+            fs::write(&path, damaged).unwrap();
+            assert_eq!(shelf.load(id, Lsn::MAX), None, "byte {index}");
+        }
     }
 
     #[test]

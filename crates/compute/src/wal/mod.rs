@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use silt_base::timing::WaitCounter;
 use silt_base::{Error, Lsn, Result, planted};
@@ -29,6 +29,9 @@ pub use self::throttle::Throttle;
 use crate::limits;
 use crate::termination::Termination;
 
+/// A Postgres that starts writes little more than a checkpoint.
+const HELD_BYTES_MAX: usize = 1 << 20;
+
 /// One compute's WAL.
 pub struct Wal {
     pub role: Role,
@@ -36,7 +39,9 @@ pub struct Wal {
     pub commits: WaitCounter,
     pub rounds: Arc<ReadIndexBatcher>,
     validator: Mutex<WalValidator>,
-    /// The end of the last record that the writer has been given.
+    /// The WAL of the start, until [`Self::release`].
+    held: Mutex<Option<BytesMut>>,
+    /// The end of the last record that is held, or that the writer has been given.
     appended: AtomicU64,
     /// The made-up WAL that Postgres starts from, by LSN.
     first_pieces: Vec<(u64, Bytes)>,
@@ -67,6 +72,7 @@ impl Wal {
             throttle: Throttle::default(),
             commits: WaitCounter::default(),
             validator: Mutex::new(validator),
+            held: Mutex::new(Some(BytesMut::from(&boot.run[..]))),
             appended: boot.boundary.end.0.into(),
             first_pieces: pieces.collect(),
             rounds: ReadIndexBatcher::new(control.clone()),
@@ -83,6 +89,31 @@ impl Wal {
     /// The end of the last whole record that Postgres has written.
     pub fn end(&self) -> Lsn {
         Lsn(self.appended.load(Acquire))
+    }
+
+    /// Gives the writer the made-up checkpoint and what Postgres has written since. Until then
+    /// Postgres's flushes return unsaved, so this must come before any session.
+    pub fn release(&self) -> Result<()> {
+        let mut held = self.held.lock();
+        if let (Some(run), Some(writer)) = (held.take(), self.writer()) {
+            let start = writer.end();
+            if writer.append(run.freeze())? != self.end() {
+                return Err(Error::damaged(format_args!("no record ends at {start}")));
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps back the records that reach to `end`, unless the WAL is released. Returns whether it has.
+    fn hold(&self, run: &[u8], end: Lsn) -> Result<bool> {
+        let mut held = self.held.lock();
+        let Some(held) = held.as_mut() else { return Ok(false) };
+        if held.len() + run.len() > HELD_BYTES_MAX {
+            return Err(Error::invalid("Postgres wrote too much WAL as it started"));
+        }
+        held.extend_from_slice(run);
+        self.appended.store(end.0, Release);
+        Ok(true)
     }
 
     /// Waits until all that Postgres has written so far is saved.

@@ -130,6 +130,11 @@ impl Receiver {
     /// Sends the gathered records to the acceptors.
     fn append(&mut self) -> Result<()> {
         let (run, end) = (std::mem::take(&mut self.gathered).freeze(), self.writes.end);
+        if self.wal.hold(&run, end)? {
+            self.awaited_since = None;
+            self.unsaved.push(self.writes, false);
+            return Ok(());
+        }
         let bytes = run.len() as u64;
         if bytes > 0 {
             let writer = self.wal.writable()?;

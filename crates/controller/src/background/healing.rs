@@ -134,13 +134,13 @@ impl Healer {
     /// Sessions on a broken host would hang until it recovers. Ended, they come back on another.
     /// A run would not come back, so it is left for as long as the host may only be starved.
     async fn evacuate(&self, host: &Known) -> Result<()> {
-        let kill = |compute: Compute| async move {
+        let stop = |compute: Compute| async move {
             match compute.is_for_a_run && host.may_recover() {
                 true => Ok(()),
-                false => self.computes.stop(&compute, true).await,
+                false => self.computes.evacuate(&compute, host).await,
             }
         };
-        for_each(self.rows.scan(Compute::on(host.row.name)), kill).await
+        for_each(self.rows.scan(Compute::on(host.row.name)), stop).await
     }
 
     async fn stop_computes(&self, host: NodeName) -> Result<()> {

@@ -5,6 +5,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use silt_api::Timestamp;
@@ -19,6 +20,8 @@ use crate::rows::{AuditEntry, Branch, Overuse, Rows, Tenant, TenantFacts, Timeli
 /// A tenant is measured about this often while it uploads as much as its limit.
 const CHECKS_PER_LIMIT: f64 = 64.0;
 const STOPS_AT_ONCE: usize = 16;
+/// A slower stop goes on by itself, and must not spare the tenant's other branches.
+const STOP_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct StorageLimits {
     pub rows: Rows,
@@ -69,7 +72,8 @@ impl StorageLimits {
             if tenant.check_room_to_write(branch.is_production()).is_err()
                 && let Some(writer) = self.computes.writer(branch.timeline).await?
             {
-                self.computes.stop(&writer, false).await?;
+                let stop = self.computes.stop(&writer, false);
+                tokio::time::timeout(STOP_PATIENCE, stop).await.unwrap_or(Ok(()))?;
             }
             Ok(())
         };

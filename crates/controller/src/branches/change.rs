@@ -4,7 +4,8 @@
 //!
 //! 1. A transaction records the [`Change`]. From then on no writer starts on the old timeline.
 //! 2. The log is sealed on a majority, which fences every writer for good, and its computes stop.
-//!    Until that succeeds, read-only computes go on and may start.
+//!    Until that succeeds, read-only computes go on and may start. Where the old state lives on,
+//!    its writer first stops cleanly.
 //! 3. A transaction moves the name and ends the timeline.
 //!
 //! Step 2 is left out in two cases. An operator has written the acceptors off. Or nothing of the
@@ -138,9 +139,8 @@ impl Branches {
 
     /// `branch` has its change recorded, and `old` is its timeline as of then or later.
     pub(super) async fn seal_and_move(&self, branch: &Branch, old: &Timeline) -> Result<()> {
-        // The state that lives on should have its asynchronous commits too, but fencing comes first.
-        if keeps_old_state(branch) {
-            Box::pin(self.computes.try_to_save_commits(old.id)).await;
+        if keeps_old_state(branch) && branch.change != Some(Change::Rescue) {
+            Box::pin(self.computes.stop_before_seal(old.id)).await?;
         }
         // A compute that cannot be stopped is fenced all the same, and is stopped on reclaiming.
         let end = self.computes.kill_while_sealing(old.id, self.seal(old)).await;

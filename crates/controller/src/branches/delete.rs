@@ -135,16 +135,6 @@ impl Branches {
             }
         }
     }
-
-    /// Ends the sessions of a branch whose tenant is deleted, and may be undeleted.
-    pub async fn suspend_with_tenant(&self, branch: &Branch) -> Result<()> {
-        let Err(error) = self.stop_and_fence(branch).await else { return Ok(()) };
-        match self.rows.get(&Timeline::at(branch.timeline_ref())).await? {
-            Some(timeline) if timeline.is_ended => Ok(()),
-            Some(timeline) => self.fence_without_quorum(&timeline, error).await,
-            None => Ok(()),
-        }
-    }
 }
 
 /// A branch that is kept goes on in a fork of its timeline, which must leave room for a fork of it.

@@ -126,14 +126,6 @@ impl Branches {
         Ok(())
     }
 
-    /// Ends the sessions of any writer whose host has not been told to stop it.
-    pub(super) async fn depose(&self, timeline: &Timeline) -> Result<()> {
-        if let Some(claim) = self.history.log(timeline).depose().await? {
-            self.computes.outlast_holder(&claim).await;
-        }
-        Ok(())
-    }
-
     /// Makes a disposable fork an ordinary one, once its host agrees. Its sessions go on.
     pub async fn make_ordinary(&self, branch: &Branch, audit: Option<&AuditEntry>) -> Result<()> {
         if !branch.disposability.may_have_claim() {

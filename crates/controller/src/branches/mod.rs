@@ -10,7 +10,9 @@ mod quota;
 mod replace;
 mod rotation;
 mod sanitizing;
+mod stops;
 mod undelete;
+mod unlogged;
 mod wake;
 
 use std::sync::Arc;
@@ -230,16 +232,6 @@ impl Branches {
         }
         METRICS.fork_seconds.observe(began.elapsed().as_secs_f64());
         Ok((branch, added))
-    }
-
-    /// Ends the branch's sessions. A later wake starts a new writer.
-    async fn stop_and_fence(&self, branch: &Branch) -> Result<()> {
-        self.computes.stop_all(branch.timeline, false).await?;
-        // A host that counts as down has not been told, and clients may still reach it.
-        if let Some(timeline) = self.rows.get(&Timeline::at(branch.timeline_ref())).await? {
-            self.depose(&timeline).await?;
-        }
-        Ok(())
     }
 
     /// The branch and its timeline. `transaction` then commits only while both are as they are now,

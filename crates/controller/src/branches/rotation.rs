@@ -47,19 +47,24 @@ impl Branches {
     pub async fn end_sessions(&self, timeline: TimelineRef, old: &[ComputeId]) -> Result<()> {
         let slots = self.rows.all(Slot::of(timeline.id)).await?;
         let doomed = slots.iter().flat_map(Slot::computes).filter(|it| old.contains(&it.id));
-        let stops = join_all(doomed.map(|compute| self.computes.stop(compute, false))).await;
+        let stops =
+            join_all(doomed.map(|compute| self.computes.stop_unless_stalled(compute))).await;
         stops.into_iter().collect::<Result<()>>()?;
         let Some(timeline) = self.rows.get(&Timeline::at(timeline)).await? else { return Ok(()) };
-        // A host that counts as down has not been told, and clients may still reach it.
-        match self.computes.writer(timeline.id).await? {
-            _ if timeline.is_ended => Ok(()),
-            // One that runs has won an election, which has deposed all before it.
-            Some(later) if !self.computes.has_lost_host(&later) => {
-                let is_starting =
-                    |error| Error::unavailable(format_args!("a writer is starting: {error}"));
-                self.computes.inspect(&later).await.map(drop).map_err(is_starting)
-            }
-            _ => self.depose(&timeline).await,
+        if timeline.is_ended {
+            return Ok(());
         }
+        let has_no_successor = || async {
+            match self.computes.writer(timeline.id).await? {
+                // One that runs has won an election, which has deposed all before it.
+                Some(later) if !self.computes.has_lost_host(&later) => {
+                    let is_starting =
+                        |error| Error::unavailable(format_args!("a writer is starting: {error}"));
+                    self.computes.inspect(&later).await.map(|_| false).map_err(is_starting)
+                }
+                _ => Ok(true),
+            }
+        };
+        self.depose_if(&timeline, has_no_successor).await
     }
 }

@@ -168,6 +168,13 @@ impl Known {
         self.is_broken() && self.absence < RECOVERY_PATIENCE
     }
 
+    /// Whether it has just been found broken, and only for its links.
+    pub fn may_be_starved(&self) -> bool {
+        let mut symptoms = self.status.symptoms.iter();
+        self.may_recover()
+            && !symptoms.any(|it| it.check == Check::Disk && it.severity() == Severity::Broken)
+    }
+
     pub(super) fn is_prompt(&self) -> bool {
         self.is_serving == Some(true) && self.silence < PROMPT_WITHIN
     }

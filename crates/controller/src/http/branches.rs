@@ -128,9 +128,12 @@ async fn delete_branch(
     let (controller, name, query) = (&controller, &named.branch, &query);
     let delete = on.run(controller, query, |tenant, request| async move {
         let path = BranchPath { tenant: &tenant, name };
-        controller.branches.delete(path, query.purge, request).await
+        let purge_at = controller.branches.delete(path, query.purge, request).await?;
+        let lost_unlogged_rows =
+            purge_at.is_some() && controller.branches.deleted_may_lack_rows(path).await?;
+        Ok(Deletion { purge_at, lost_unlogged_rows })
     });
-    Ok(Json(Deletion { purge_at: delete.await? }))
+    Ok(Json(delete.await?))
 }
 
 /// Keeps a branch from being deleted, reset or given a time to live, and removes any that it has.
@@ -184,9 +187,10 @@ async fn restore_branch(
     let request = on.call.request.with_body(&wanted);
     let restore = || controller.branches.restore(on.path(), &wanted, request);
     let both = controller.rows.answer(request, restore).await?;
+    let lost_unlogged_rows = controller.branches.kept_may_lack_rows(&both.1).await?;
     let [branch, kept] =
         <[_; 2]>::from(both).map(|row| show_to(&controller, on.call.caller, &on.tenant, row));
-    Ok(Json(Restored { branch, kept }))
+    Ok(Json(Restored { branch, kept: Branch { lost_unlogged_rows, ..kept } }))
 }
 
 /// Gives a branch new passwords, ends its sessions, and returns it with its new URL.
@@ -199,7 +203,11 @@ async fn rotate_password(
 ) -> Reply<Branch> {
     let rotate = || controller.branches.rotate_passwords(on.path(), on.call.request);
     let branch = controller.rows.answer(on.call.request, rotate).await?;
-    Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
+    let lost_unlogged_rows = controller.branches.may_lack_rows(branch.timeline_ref(), None).await?;
+    Ok(Json(Branch {
+        lost_unlogged_rows,
+        ..show_to(&controller, on.call.caller, &on.tenant, branch)
+    }))
 }
 
 /// Records that `silt tenant sanitize` has left no way to a superuser in a branch's present state.
@@ -291,5 +299,6 @@ fn show(tenant: &Tenant, branch: rows::Branch) -> Branch {
         created_at: branch.created_at,
         expires_at: branch.expires_at,
         url: None,
+        lost_unlogged_rows: false,
     }
 }

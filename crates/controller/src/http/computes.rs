@@ -69,20 +69,7 @@ async fn stop_compute(
     Body(wanted): Body<StopCompute>,
 ) -> Reply<Done> {
     let request = on.call.request.with_body(&wanted);
-    let find = |transaction| async move { Receipt::find(&transaction, request).await };
-    let stop = || async {
-        if controller.rows.transact(find).await?.is_some() {
-            return Ok(None);
-        }
-        let branch = controller.branches.get(on.path()).await?;
-        request.caller.require_access(&branch)?;
-        let loss = controller.computes.stop_all(branch.timeline, wanted.kill).await?;
-        let record = controller.rows.write(|transaction| {
-            transaction.put(&Receipt::new(request));
-            on.path().audit(request, "compute.stop").record(transaction);
-        });
-        record.await.map(|()| loss)
-    };
+    let stop = || controller.branches.stop(on.path(), wanted.kill, request);
     // It has stopped all the same, so this is no refusal of the request.
     controller.rows.answer(request, stop).await?.map_or(Ok(()), Err)?;
     Ok(Json(Done {}))

@@ -91,7 +91,10 @@ async fn delete_tenant(
 ) -> Reply<Deletion> {
     let request = call.request.with_body(&query);
     let delete = || controller.tenants.delete(&named.tenant, query.purge, request);
-    Ok(Json(Deletion { purge_at: controller.rows.answer(request, delete).await? }))
+    let purge_at = controller.rows.answer(request, delete).await?;
+    let lost_unlogged_rows =
+        purge_at.is_some() && controller.tenants.deleted_may_lack_rows(&named.tenant).await?;
+    Ok(Json(Deletion { purge_at, lost_unlogged_rows }))
 }
 
 /// Deletes a tenant only if it has no branch but `main`, and that was never started or replaced.

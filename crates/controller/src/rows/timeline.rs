@@ -56,6 +56,9 @@ pub struct Timeline {
     pub has_lost_a_writer: bool,
     /// Acceptors have stamped its WAL from here on. Silt 0.2 drops this; see [`Self::stamps_begin`].
     pub stamped_from: Option<Lsn>,
+    /// A writer has ended, no host has vouched for its unlogged data, and no stop has told of that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_have_crashed: bool,
 }
 
 /// Whether object storage is known to have a timeline's first members, and an edition that covers it.
@@ -81,6 +84,7 @@ impl Timeline {
             unverified_generation: None,
             announcement: None,
             has_lost_a_writer: false,
+            may_have_crashed: false,
             stamped_from: Some(start).filter(|_| !planted::is_on("rows-of-0.1")),
             sanitized_from: Some(Lsn::ZERO).filter(|_| !planted::is_on("rows-of-0.1")),
         }

@@ -56,7 +56,8 @@ impl Tenants {
         let marked = self.rows.get(&Tenant::at(&facts.name)).await?.filter(is_marked);
         let Some(purge_at) = marked.map(|tenant| tenant.policy.purge_at) else { return Ok(()) };
         if purge_at.is_some() {
-            let fence = |branch| async move { self.branches.suspend_with_tenant(&branch).await };
+            let fence =
+                |branch| async move { self.branches.suspend_with_tenant(facts, &branch).await };
             let branches = self.rows.scan(Branch::of(facts.id));
             branches.try_for_each_concurrent(BRANCHES_AT_ONCE, fence).await?;
         } else {
@@ -83,6 +84,14 @@ impl Tenants {
             Ok(())
         });
         finish.await
+    }
+
+    /// Whether a branch of the tenant that was last deleted under `name` may have lost unlogged rows.
+    pub async fn deleted_may_lack_rows(&self, name: &str) -> Result<bool> {
+        let Some(deleted) = self.kept_as(name, None).await? else { return Ok(false) };
+        let branches = self.rows.scan(Branch::of(deleted.tenant.facts.id));
+        let checks = branches.map_ok(|it| self.branches.may_lack_rows(it.timeline_ref(), None));
+        checks.try_buffer_unordered(BRANCHES_AT_ONCE).try_any(std::future::ready).await
     }
 
     /// The tenant comes back with its branches, its history, its URLs and its tokens.

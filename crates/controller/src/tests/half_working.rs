@@ -129,9 +129,9 @@ async fn a_controller_that_reaches_fewer_hosts_than_another_gives_way() {
 async fn a_report_that_may_be_old_ends_only_the_leases_that_it_names() {
     let fixture = Fixture::with_a_compute().await;
     let (computes, host) = (&fixture.controller.computes, name(HOST.1));
-    computes.hear_report(host, BootId(1), &[], &[]).await.unwrap();
+    computes.hear_report(host, BootId(1), &[], &[], &[]).await.unwrap();
     assert!(fixture.has_lease().await);
-    computes.hear_report(host, BootId(1), &[], &[ComputeId(1)]).await.unwrap();
+    computes.hear_report(host, BootId(1), &[], &[ComputeId(1)], &[]).await.unwrap();
     assert!(!fixture.has_lease().await);
 }
 

@@ -256,7 +256,8 @@ async fn with_its_acceptors_on_other_disks_a_branch_waits_for_every_host() {
     controller.nodes.sync().await.unwrap();
 
     let reset = controller.branches.reset(fixture.path("work"), request()).await.map(drop);
-    let suspended = controller.branches.suspend_with_tenant(&branch).await;
+    fixture.put(&Tenant { is_being_deleted: true, ..fixture.tenant.clone() }).await;
+    let suspended = controller.branches.suspend_with_tenant(&fixture.tenant.facts, &branch).await;
     for refusal in [reset.unwrap_err(), suspended.unwrap_err()] {
         assert!(refusal.to_string().contains("silent may still run a writer"), "{refusal}");
     }

@@ -46,6 +46,8 @@ impl Call for CancelStart {
 /// At first it does not know the compute. The start then works, but its caller sees a failure.
 fn answer(request: Request<'_>) {
     let running = ComputeInfo {
+        has_unlogged_data: false,
+        stop_stalled_for: None,
         pid: 1,
         dir: "compute".into(),
         started_at: START,

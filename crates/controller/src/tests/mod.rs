@@ -347,7 +347,9 @@ async fn users_computes_and_other_roles_cannot_make_a_role_s_calls() {
             (Role::PageServer, kind(confirm.await)),
             (
                 Role::Compute,
-                kind(controller.report_computes(caller, node, BootId(1), vec![], vec![]).await),
+                kind(
+                    controller.report_computes(caller, node, BootId(1), vec![], vec![], None).await,
+                ),
             ),
             (Role::Gateway, kind(controller.password(caller, login.clone()).await)),
         ];

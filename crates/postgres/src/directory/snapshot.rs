@@ -120,6 +120,25 @@ impl Snapshot {
         self.last_record.end
     }
 
+    /// Whether Postgres has crashed here, so that a start empties an unlogged relation. It may read the
+    /// sizes of all relations.
+    pub async fn resets_any(&self, store: &impl Store) -> Result<bool> {
+        let keys = self.skeleton.iter().map(|(key, _)| *key);
+        let is_unsaved = |key: &Key| key.kind == key::DATABASE && !self.has_unlogged_data();
+        for database in Vec::from_iter(keys.filter(is_unsaved).map(Database::of_key)) {
+            let (directory, mut next) = (database.path(self.control.version), Some(0));
+            while let Some(first) = next {
+                let listing =
+                    self.list(store, self.position(), &directory, first..=u32::MAX).await?;
+                if listing.files.iter().any(|file| file.is_reset) {
+                    return Ok(true);
+                }
+                next = listing.next_number;
+            }
+        }
+        Ok(false)
+    }
+
     /// If not, [`Self::list`] reads nothing for it.
     pub fn has_relations(directory: &str) -> bool {
         Database::of_path(directory).is_some()

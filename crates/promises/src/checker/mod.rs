@@ -102,7 +102,7 @@ fn judge(events: &[Event], faults: &[Fault], endings: &[Ending]) -> Verdict {
     pages::judge(events, &chains, &mut verdict);
     times::judge(events, &chains, &mut verdict);
     log::judge(events, &mut verdict);
-    naps::judge(events, faults, endings, &mut verdict);
+    naps::judge(events, faults, &mut verdict);
     endings::judge(endings, faults, &mut verdict);
     asynchronous::judge(events, faults, &mut verdict);
     outages::judge(events, faults, &mut verdict);

@@ -9,7 +9,7 @@ use silt_api::{
 use silt_base::{Error, ErrorKind, Result};
 
 use super::arguments::{BranchAt, BranchPath, seconds};
-use super::deleted::{deleted_table, show_deletion};
+use super::deleted::{deleted_table, loss_note, show_deletion};
 use crate::context::Context;
 use crate::output::{cell, table, time};
 
@@ -195,12 +195,17 @@ impl Command {
                 let request = RestoreBranch { at, keep_as };
                 let restored = client.restore_branch(&path.tenant, &path.branch, &request).await?;
                 let kept = &restored.kept.name;
-                let text = format!("Restored {path} to {at}. Its old state is {kept}.");
+                let loss = loss_note(restored.kept.lost_unlogged_rows);
+                let text = format!("Restored {path} to {at}. Its old state is {kept}.{loss}");
                 output.show(&restored, text)
             }
             Self::RotatePassword { path } => {
                 let branch = client.rotate_password(&path.tenant, &path.branch).await?;
-                output.show(&branch, format_args!("Changed. `silt url {path}` gives the new URL."))
+                let loss = loss_note(branch.lost_unlogged_rows);
+                output.show(
+                    &branch,
+                    format_args!("Changed. `silt url {path}` gives the new URL.{loss}"),
+                )
             }
             Self::Expire { path, ttl } => {
                 let request = UpdateBranch::expire_after(ttl);

@@ -17,7 +17,16 @@ pub fn show_deletion(
     let way_back =
         |end| format!(" `silt {kind} undelete {name}` brings it back until {}.", time(end));
     let way_back = outcome.purge_at.map(way_back).unwrap_or_default();
-    output.show(&outcome, format_args!("Deleted {name}.{way_back}"))
+    let loss = loss_note(outcome.lost_unlogged_rows);
+    output.show(&outcome, format_args!("Deleted {name}.{way_back}{loss}"))
+}
+
+/// What a command adds if the state that it keeps is that of a crash.
+pub fn loss_note(has_lost_unlogged_rows: bool) -> &'static str {
+    match has_lost_unlogged_rows {
+        true => " A compute could not stop cleanly, so any unlogged tables there are empty.",
+        false => "",
+    }
 }
 
 pub fn deleted_table(deleted: &[Deleted]) -> String {

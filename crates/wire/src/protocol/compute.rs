@@ -1,5 +1,6 @@
 //! What a compute host can be asked.
 
+use std::fmt::Display;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use silt_base::timing::Timing;
 use silt_base::waits::{self, On};
 use silt_base::{
-    BootId, ComputeId, Lineage, Lsn, NodeName, Result, TenantId, Term, TimelineId, planted,
+    BootId, ComputeId, Error, Lineage, Lsn, NodeName, Result, TenantId, Term, TimelineId, planted,
 };
 use silt_consensus::ClaimHolder;
 
@@ -74,6 +75,17 @@ pub struct ComputeInfo {
     pub idle_for: Duration,
     #[serde(default)]
     pub timing: Box<Timing>,
+    /// Whether a crash could empty an unlogged relation.
+    #[serde(default)]
+    pub has_unlogged_data: bool,
+    /// How long its clean stop has made no progress. A host that never says gives up by itself.
+    pub stop_stalled_for: Option<Duration>,
+}
+
+/// What a clean stop fails with if it has become a crash that empties unlogged tables.
+pub fn unlogged_data_lost(cause: impl Display) -> Error {
+    let loss = "the compute has stopped, but could not save its unlogged tables";
+    Error::conflict(format_args!("{loss}: {cause}"))
 }
 
 /// The end of what one compute's Postgres has logged. Object storage keeps these too, as JSON.
@@ -139,9 +151,18 @@ crate::service! {
     /// Ends what `awaits_announcement` holds back, and then answers as `inspect` does.
     fn admit_clients(id: ComputeId) -> ComputeInfo;
 
-    /// Kills a compute that is still starting, or bars its start. One that has started may have
+    /// Ends a compute that is still starting, or bars its start. One that has started may have
     /// clients, so it is left running and described.
     fn cancel_start(id: ComputeId) -> Option<ComputeInfo>;
+
+    /// Whether the host knows that the compute has ended, and has lost no unlogged data by that.
+    fn has_kept_unlogged_data(id: ComputeId) -> bool;
+
+    /// Succeeds once the compute has reached its quorum and its page servers.
+    fn check_storage(id: ComputeId) -> ();
+
+    /// From a gateway: whether the compute is neither starting, running nor stopping here.
+    fn is_over(id: ComputeId) -> bool;
 }
 
 /// A gateway's connection to one Postgres backend.

@@ -270,12 +270,13 @@ crate::service! {
     ) -> Lsn;
 
     /// From a compute host: all that it runs, and those that ended since its last report. Returns
-    /// advice for each that runs, in order.
+    /// advice for each that runs, in order. Of those that ended, the `lossy` have lost unlogged data.
     fn report_computes(
         host: NodeName,
         boot: BootId,
         running: Vec<ComputeId>,
         ended: Vec<ComputeId>,
+        lossy: Option<Vec<ComputeId>>,
     ) -> Vec<ComputeAdvice>;
 
     /// From a compute host: a compute's credentials, issued anew. Fails with `NotFound` if its
@@ -289,6 +290,9 @@ crate::service! {
     /// From a gateway: the compute for `login`, started if need be. Fails with `Denied` unless
     /// `proven` is still the password.
     fn wake(gateway: NodeName, login: Login, proven: Password) -> Placement;
+
+    /// From a gateway: the host's word that the compute is over, in case no controller hears that host.
+    fn note_over(placement: Placement) -> ();
 
     /// With a controller's credentials: what it takes to call a branch's storage nodes directly.
     fn locate(tenant: String, branch: String) -> (Arc<Lineage>, Routes);

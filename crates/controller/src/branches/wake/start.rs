@@ -112,10 +112,10 @@ impl Waker {
         let is_unknown = error.kind() == ErrorKind::NotFound;
         let is_lost = self.computes.has_lost_host(compute);
         if is_unknown && (is_lost || self.computes.seems_restarted(compute)) {
-            self.computes.record_gone(compute).await?;
+            self.computes.record_vanished(compute).await?;
         } else if is_unknown {
             return self.join(branch, compute, may_decline).await;
-        } else if !is_lost {
+        } else if !is_lost || self.computes.is_still_served(compute).await {
             tokio::time::sleep(PAUSE).await;
         } else if let Some(claim) = self.branches.end_lease_unheard(compute).await? {
             self.computes.check_holder(&claim).await?;
@@ -176,7 +176,9 @@ impl Waker {
             Ok(Some(info)) => return Ok(Attempt::Running(info)),
             answer => answer.is_ok(),
         };
-        if host_answers {
+        if host_answers && error.kind() == ErrorKind::NotFound {
+            self.computes.record_over(compute).await?;
+        } else if host_answers {
             self.computes.record_gone(compute).await?;
         } else if !self.nodes.is_reached_by_another_controller(compute.host) {
             self.branches.end_lease_unheard(compute).await?;

@@ -125,13 +125,13 @@ fn an_acceptor_counts_as_away_for_longer_if_it_loses_its_disk_or_a_peer() {
 }
 
 #[test]
-fn a_failed_start_excuses_only_its_own_branch_and_only_near_a_fault() {
+fn a_failed_start_excuses_no_loss_of_unlogged_rows() {
     let holds = |branch, kind| {
         let start = ending(Ended::Start, &format!("compute=\"shop/{}\"", fork_name(branch)));
         let story = nap(false, 0, 34).then(recovered());
         judge(&story.0, &[on(kind, "pageserver-1")], &start).broken().is_empty()
     };
-    assert!(holds(FORK, Pause) && !holds(10 * FORK, Pause) && !holds(FORK, RollingRestart));
+    assert!(!holds(FORK, Pause) && !holds(10 * FORK, Pause) && !holds(FORK, RollingRestart));
 }
 
 #[test]

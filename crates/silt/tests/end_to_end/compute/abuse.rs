@@ -96,6 +96,8 @@ async fn a_tenant_that_fills_the_hosts_disk_gives_way_to_its_neighbour() {
     for (fork, session) in forks {
         ended += usize::from(session.try_rows("select").await.is_err());
         assert_eq!(reconnect(cluster, fork).await.number("table rows").await, 1);
+        let admin = cluster.connect(&format!("{fork} --admin")).await;
+        assert_eq!(admin.number("select count(*) from (table hoard limit 1) kept").await, 1);
     }
     assert!((1..=2).contains(&ended), "{ended} gave way");
     assert_eq!(neighbour.number("select count(*) from hoard").await, 36_000);

@@ -116,3 +116,19 @@ async fn starts_that_wait_for_storage_keep_no_other_out() {
     };
     tokio::join!(Session::connect(&late), resume);
 }
+
+/// A pipe that nobody writes blocks its reader as a stalled disk does.
+#[tokio::test]
+async fn a_start_that_waits_for_the_disk_holds_up_no_running_compute() {
+    let cluster = with_a_host_of_one_core().await;
+    let neighbour = cluster.create_tenant("neighbour").await;
+    cluster.create_tenant("shop").await;
+    cluster.silt("compute stop shop/main").await;
+    let timeline = cluster.api().await.branch("shop", "main").await.unwrap().timeline;
+    let statistics = cluster.dir_of("compute-1").join(format!("statistics/{timeline}"));
+    until("it is stored", async || std::fs::remove_file(&statistics).is_ok()).await;
+    rustix::fs::mkfifoat(rustix::fs::CWD, &statistics, 0o600.into()).unwrap();
+
+    cluster.connect("shop/main").await.execute("select").await;
+    neighbour.execute("create table written ()").await;
+}

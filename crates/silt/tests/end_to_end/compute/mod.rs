@@ -12,6 +12,7 @@ mod interruptions;
 mod library;
 mod limits;
 mod local_state;
+mod lossy_stops;
 mod mailboxes;
 mod page_cache;
 mod patches;

@@ -81,17 +81,17 @@ async fn a_host_whose_disk_hangs_loses_its_sessions_and_its_branch_moves() {
         compute.unwrap().host.to_string()
     };
     let (sick, session) = (host().await, shop.connect("main").await);
+    session.execute("create unlogged table jobs as select 7").await;
     let _hung = HungProbe::of(&shop.cluster, &sick).await;
     until("the session ends", async || session.try_rows("select").await.is_err()).await;
     shop.write("main", 1).await;
     assert_ne!(host().await, sick);
+    assert_eq!(shop.connect("main").await.rows("table jobs").await, ["7"]);
 }
 
-/// An open bug: see the README's known issues.
 #[tokio::test]
-#[should_panic(expected = "the branch does not wake")]
 async fn a_branch_whose_compute_ends_on_a_host_that_only_gateways_reach_wakes_on_another() {
-    // One late heartbeat of the gateway makes the host count as lost, and so hides the bug.
+    // One late heartbeat of the gateway makes the host count as lost, and so hides a fault.
     for _ in 0..3 {
         end_a_compute_on_a_host_that_only_gateways_reach().await;
     }
@@ -100,9 +100,7 @@ async fn a_branch_whose_compute_ends_on_a_host_that_only_gateways_reach_wakes_on
 async fn end_a_compute_on_a_host_that_only_gateways_reach() {
     let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
     let (cluster, dir) = (&shop.cluster, shop.cluster.dir());
-    fs::write(dir.join("cut.c"), include_str!("cut.c")).unwrap();
-    let options = ["-shared", "-fPIC", "cut.c", "-o", "cut.so"];
-    run(Command::new("cc").current_dir(dir).args(options)).await.success();
+    build_cut(dir).await;
     let port_file = |node: &str| dir.join(format!("{node}.cut"));
     let restart = async |node: &str| {
         cluster.kill_node(node).await;
@@ -135,6 +133,38 @@ async fn end_a_compute_on_a_host_that_only_gateways_reach() {
         until("it wakes once that host is off", wakes).await;
     }
     assert!(woken.is_ok(), "the branch does not wake: {woken:?}");
+}
+
+#[tokio::test]
+async fn a_host_that_only_fails_pings_for_a_few_seconds_keeps_its_sessions() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let (cluster, dir) = (&shop.cluster, shop.cluster.dir());
+    let session = shop.connect("main").await;
+    cluster.silt("up --detach --compute-hosts 2 --gateways 3").await;
+    build_cut(dir).await;
+    let nodes = shop.api.nodes().await.unwrap();
+    let address = &nodes.iter().find(|node| node.name.as_str() == "compute-1").unwrap().address;
+    fs::write(dir.join("port"), address.rsplit(':').next().unwrap()).unwrap();
+    for gateway in ["gateway-2", "gateway-3"] {
+        cluster.kill_node(gateway).await;
+        let mut start = cluster.command(&format!("node start {gateway}"));
+        start.env("LD_PRELOAD", dir.join("cut.so")).env("CUT_PORT_FILE", dir.join("port"));
+        run(&mut start).await.success();
+    }
+    let is_broken =
+        |line: &str| line.contains("node=compute-1") && line.contains("severity=Broken");
+    until("it counts as broken", async || cluster.log_of("controller-1").lines().any(is_broken))
+        .await;
+    fs::remove_file(dir.join("port")).unwrap();
+    shop.until_node_is("compute-1", NodeState::Up).await;
+    assert_eq!(session.number("select 1").await, 1);
+}
+
+/// Makes `cut.so`, with which a node cannot connect to the port that a file names.
+async fn build_cut(dir: &std::path::Path) {
+    fs::write(dir.join("cut.c"), include_str!("cut.c")).unwrap();
+    let options = ["-shared", "-fPIC", "cut.c", "-o", "cut.so"];
+    run(Command::new("cc").current_dir(dir).args(options)).await.success();
 }
 
 #[tokio::test]

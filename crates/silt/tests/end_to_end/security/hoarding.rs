@@ -45,6 +45,10 @@ async fn forks_that_never_finish_a_large_record_hold_up_nobody_elses() {
     for session in [main, fork(&cluster, "shop/third").await] {
         session.execute(&format!("{LARGE}; create table saved ()")).await;
     }
+    // They cannot shut down, and the cluster's end would wait for that.
+    for branch in ["shop/first", "shop/second"] {
+        cluster.silt(&format!("compute stop {branch} --kill")).await;
+    }
 }
 
 #[tokio::test]

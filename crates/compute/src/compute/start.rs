@@ -1,0 +1,204 @@
+//! The start of a compute: its election, its first checkpoint and its Postgres.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Instant, SystemTime};
+
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
+use silt_base::scheduling::Slice;
+use silt_base::timing::{WaitCounter, Waited};
+use silt_base::{Context, Error, Result, planted};
+use silt_log_client::Writer;
+use silt_page_client::PageClient;
+use silt_postgres::directory::{Access, Boot, Snapshot};
+use silt_postgres::legacy::{stale_brin, unlogged_indexes};
+use silt_wire::Dialer;
+use silt_wire::protocol::compute::ComputeSpec;
+use tokio::sync::SetOnce;
+
+use super::{Compute, HostServices};
+use crate::postmaster::{Endpoints, Postmaster, Roles};
+use crate::requests::Requests;
+use crate::session::Sessions;
+use crate::storage::{self, Storage};
+use crate::termination::Termination;
+use crate::wal::{self, Role, Wal};
+
+/// The moment of its timeline at which a compute begins. It is also the first floor.
+struct Origin {
+    role: Role,
+    storage: Arc<Storage>,
+    snapshot: Snapshot,
+    boot: Boot,
+    has_stale_brin: bool,
+    has_opened_databases: bool,
+}
+
+impl Origin {
+    async fn claim(spec: &ComputeSpec, host: &HostServices, dialer: &Dialer) -> Result<Self> {
+        let client = page_client(spec, host, dialer);
+        let open = async |lsn| {
+            let storage = Storage::new(&host.page_caches, client.clone(), lsn, spec);
+            let is_repaired = async {
+                let is_sound = !spec.is_from_0_1 || planted::is_on("brin-is-trusted");
+                Ok(is_sound || stale_brin::is_repaired(&storage, lsn).await?)
+            };
+            let directories_max = host.options.loaded_databases_max as usize;
+            let snapshot = Snapshot::read_up_to(&storage, lsn, directories_max);
+            let state = tokio::try_join!(snapshot, is_repaired);
+            Ok::<_, Error>((state.context("read its state")?, storage))
+        };
+        // A first writer nearly always begins at the fork, but only the election can say so.
+        let fork = spec.lineage.timeline.start;
+        let early =
+            async { Ok(OptionFuture::from(spec.is_first_writer.then(|| open(fork))).await) };
+        let election = Role::claim(
+            spec,
+            host.identity.holder(spec.id),
+            dialer,
+            &host.options,
+            &host.wal_lanes,
+        );
+        let ((role, lsn), early) = tokio::try_join!(election, early)?;
+        let ((snapshot, is_repaired), mut storage) = match early.filter(|_| lsn == fork) {
+            Some(opened) => opened?,
+            None => open(lsn).await?,
+        };
+        let access = if role.writer().is_some() { Access::Write } else { Access::Read };
+        let boot = snapshot.boot(access, SystemTime::now());
+        storage.hides_brin_summaries = !is_repaired && role.writer().is_none();
+        let has_stale_brin = !is_repaired && role.writer().is_some();
+        let has_opened_databases = role.writer().is_some()
+            && unlogged_indexes::has_opened_databases(&storage, &snapshot).await?;
+        Ok(Self {
+            role,
+            storage: Arc::new(storage),
+            snapshot: snapshot.for_listings(),
+            boot,
+            has_stale_brin,
+            has_opened_databases,
+        })
+    }
+}
+
+impl Compute {
+    /// Replays and copies nothing: Postgres finds WAL that ends in a shutdown checkpoint.
+    /// `dialer` bears the compute's credentials. It gives up when `closing` ends, unless its
+    /// checkpoint has taken over unlogged data, which only its own stop can save again.
+    pub async fn start(
+        spec: &ComputeSpec,
+        host: &HostServices,
+        dialer: &Dialer,
+        closing: Termination,
+        elected: &SetOnce<Writer>,
+    ) -> Result<Arc<Self>> {
+        let claim = Waited::during(Box::pin(Origin::claim(spec, host, dialer)));
+        let (origin, opening) = closing.interrupt(claim).await?;
+        let origin = origin?;
+        origin.role.writer().map(|writer| elected.set(writer.clone()));
+        let spare = closing.interrupt(host.spares.take(&origin.boot.postmaster_config)).await??;
+        let launch = Self::launch(spec, host, origin, spare, closing.clone());
+        let compute = closing.interrupt(launch).await??;
+        if compute.wal.writer().is_some() && compute.requests.snapshot.has_unlogged_data() {
+            // Changes to that data need no WAL, so no client may come while a crash could still
+            // lose the checkpoint, and bring the saved data back.
+            compute.wal.release()?;
+            compute.wal.save().await?;
+        }
+        Ok(Self { opening, ..compute }.begin_background_work())
+    }
+
+    async fn launch(
+        spec: &ComputeSpec,
+        host: &HostServices,
+        Origin { role, storage, snapshot, boot, has_stale_brin, has_opened_databases }: Origin,
+        (postmaster, endpoints): (Postmaster, Endpoints),
+        closing: Termination,
+    ) -> Result<Self> {
+        let (postmaster, tenant) = (Arc::new(postmaster), spec.lineage.tenant);
+        let termination = &postmaster.termination;
+        let wal = Arc::new(Wal::new(&boot, role, postmaster.control.clone(), termination.clone()));
+        // Its first record voids saved unlogged data, which a start that fails must not do.
+        if !snapshot.has_unlogged_data() {
+            wal.release()?;
+        }
+        let needs_repair =
+            has_stale_brin || has_opened_databases || snapshot.doubted_epoch().is_some();
+        let requests = Arc::new(Requests::new(
+            storage.clone(),
+            wal.clone(),
+            postmaster.control.clone(),
+            snapshot,
+            host.options.read_timeout,
+            termination.clone(),
+        ));
+        let mut compute = Self {
+            label: spec.label.clone(),
+            lineage: spec.lineage.clone(),
+            is_fork: spec.is_fork,
+            has_superuser: spec.has_superuser,
+            is_protected: false.into(),
+            ready_at: Instant::now(),
+            start: WaitCounter::default(),
+            opening: Waited::default(),
+            options: host.options.clone(),
+            allotment: Mutex::new(host.scratch_disk.allot(tenant, closing.clone())),
+            sessions: Arc::new(Sessions::new(closing, postmaster.clone(), requests.clone())),
+            displaced_at: OnceLock::new(),
+            stop_advanced_at: Mutex::default(),
+            roles: Roles::default(),
+            repaired: SetOnce::new_with((!needs_repair).then_some(Ok(()))),
+            has_stale_brin,
+            has_opened_databases,
+            storage,
+            wal,
+            postmaster,
+            requests,
+        };
+        let may_have_run = compute.wal.writer().is_some() && !spec.is_first_writer;
+        let (timeline, start) = (spec.lineage.timeline.id, compute.storage.started_at);
+        let earlier = may_have_run.then(|| host.statistics.clone().fetch(timeline, start));
+        let statistics = OptionFuture::from(earlier).await.flatten();
+        let postmaster_config = boot.postmaster_config.clone();
+        compute.postmaster.bind(boot, statistics, spec.is_fork).await?;
+        compute.set_protected(spec.is_protected);
+        compute.share_disk();
+        compute.serve(endpoints, host)?;
+        compute.postmaster.ready().await?;
+        compute.requests.note_start();
+        host.spares.restock(&postmaster_config);
+        compute.ready_at = Instant::now();
+        Ok(compute)
+    }
+
+    /// Answers the library, which lets Postgres go on with its start.
+    fn serve(&self, endpoints: Endpoints, host: &HostServices) -> Result<()> {
+        let Endpoints { channels, evictions, wal: wal_socket } = endpoints;
+        let (storage, wal, termination) = (&self.storage, &self.wal, self.termination());
+        termination.spawn(self.requests.clone().open_channels(channels));
+        termination.spawn(wal.clone().confirm_for_sessions());
+        let scratch = self.postmaster.scratch.clone();
+        termination.spawn(storage::judge_evictions(
+            storage.clone(),
+            wal.clone(),
+            scratch,
+            evictions,
+        ));
+        let slice = if self.is_fork { Slice::Long } else { Slice::Short };
+        wal::receive(
+            wal.clone(),
+            wal_socket,
+            host.large_records.turns_for(self.lineage.tenant, self.is_fork),
+            slice,
+        )
+    }
+}
+
+/// Begins to connect, so that it is ready by the time the election is won.
+fn page_client(spec: &ComputeSpec, host: &HostServices, dialer: &Dialer) -> PageClient {
+    let servers = host.servers.with_dialer(dialer.clone());
+    let client = PageClient::for_compute(servers, spec.lineage.clone(), spec.routes.clone());
+    client.begin_with(&spec.stand_ins);
+    client.connect_early();
+    client.with_deadline(host.options.read_timeout)
+}

@@ -1,0 +1,157 @@
+//! Answers the calls of controllers and gateways.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use silt_base::{ComputeId, Error, Result, TenantId, TimelineId};
+use silt_consensus::ClaimHolder;
+use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec, ServerLog};
+use silt_wire::{Access, Principal, Role};
+
+use super::Host;
+use super::roster::Entry;
+use crate::disk_work::on_disk;
+use crate::session;
+
+/// The host as its callers see it.
+pub(super) struct Calls(pub(super) Arc<Host>);
+
+impl compute::Service for Calls {
+    async fn start(&self, caller: &Principal, spec: ComputeSpec) -> Result<ComputeInfo> {
+        caller.require(&[Role::Controller])?;
+        let writes = (spec.access == Access::Write).then_some(spec.lineage.timeline.id);
+        let (entry, is_new) = self.0.roster.lock().enrol(spec.id, writes)?;
+        entry.admits_clients.fetch_or(!spec.awaits_announcement, Relaxed);
+        if is_new {
+            tokio::spawn(self.0.clone().tend(spec, entry.clone()));
+        }
+        let compute = entry.started().await?;
+        if entry.closing.check().is_err() {
+            // A controller of 0.2 kills a compute whose start has failed, and so cuts its stop short.
+            entry.silenced.cancelled().await;
+        }
+        compute.termination().check().and(entry.closing.check()).map_err(session::over)?;
+        Ok(compute.info())
+    }
+
+    async fn stop(&self, caller: &Principal, id: ComputeId, kill: bool) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        let reason = Error::unavailable("it was told to");
+        let entry = self.0.roster.lock().find_or_bar(id, &reason);
+        let Some(entry) = entry else { return Ok(()) };
+        entry.stop(reason, kill).await;
+        entry.kept.get().filter(|_| !kill).cloned().unwrap_or(Ok(()))
+    }
+
+    async fn has_kept_unlogged_data(&self, caller: &Principal, id: ComputeId) -> Result<bool> {
+        caller.require(&[Role::Controller])?;
+        Ok(self.0.roster.lock().has_kept(id) == Some(true))
+    }
+
+    async fn check_storage(&self, caller: &Principal, id: ComputeId) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        let entry = self.0.roster.lock().find(id)?;
+        entry.started().await?.check_storage().await
+    }
+
+    async fn is_over(&self, caller: &Principal, id: ComputeId) -> Result<bool> {
+        caller.require(&[Role::Gateway])?;
+        Ok(!self.0.roster.lock().entries.contains_key(&id))
+    }
+
+    async fn cancel_start(&self, caller: &Principal, id: ComputeId) -> Result<Option<ComputeInfo>> {
+        caller.require(&[Role::Controller])?;
+        let reason = Error::unavailable("its start was cancelled");
+        let entry = self.0.roster.lock().find_or_bar(id, &reason);
+        let Some(entry) = entry else { return Ok(None) };
+        if entry.compute().is_none() {
+            // That ends a start at once, unless it has taken over unlogged data, which it must save.
+            entry.dismiss(reason.clone(), false);
+        }
+        if let Ok(compute) = entry.started().await
+            && compute.termination().check().is_ok()
+        {
+            return Ok(Some(compute.info()));
+        }
+        entry.stop(reason, true).await;
+        Ok(None)
+    }
+
+    async fn kill_writers(&self, caller: &Principal, timeline: TimelineId) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        let mut writers = Vec::from_iter(self.0.roster.lock().entries.values().cloned());
+        writers.retain(|entry| entry.writes == Some(timeline));
+        let kill = |entry: Arc<Entry>| async move {
+            entry.stop(Error::unavailable("it was told to"), true).await;
+        };
+        futures::future::join_all(writers.into_iter().map(kill)).await;
+        Ok(())
+    }
+
+    async fn protect(&self, caller: &Principal, id: ComputeId, is_protected: bool) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        let entry = self.0.roster.lock().find(id)?;
+        entry.started().await?.set_protected(is_protected);
+        Ok(())
+    }
+
+    async fn answer_for(&self, caller: &Principal, holder: ClaimHolder, kill: bool) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        self.0.services.identity.check_answers_for(&holder)?;
+        if kill {
+            self.stop(caller, holder.compute, true).await?;
+            self.0.services.identity.outlast(&holder).await;
+        }
+        Ok(())
+    }
+
+    async fn release_claim(&self, caller: &Principal, id: ComputeId) -> Result<()> {
+        self.inspect(caller, id).await?;
+        Err(Error::conflict("only a host of Silt 0.2 releases a claim"))
+    }
+
+    async fn save_commits(&self, caller: &Principal, id: ComputeId) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        let entry = self.0.roster.lock().find(id)?;
+        let compute = entry.started().await?;
+        compute.wal.save_asynchronous_commits(|| compute.sessions.connect_host()).await
+    }
+
+    async fn forget(&self, caller: &Principal, timeline: TimelineId, is_read: bool) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        if !is_read {
+            self.0.services.page_caches.forget(timeline).await;
+        }
+        let statistics = self.0.services.statistics.clone();
+        on_disk(move || statistics.forget(timeline)).await
+    }
+
+    async fn server_logs(
+        &self,
+        caller: &Principal,
+        timeline: TimelineId,
+    ) -> Result<Vec<ServerLog>> {
+        caller.require(&[Role::Controller])?;
+        Ok(self.0.server_logs.of(timeline))
+    }
+
+    async fn evict(&self, caller: &Principal, tenant: TenantId) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        self.0.services.page_caches.evict(tenant).await;
+        Ok(())
+    }
+
+    async fn admit_clients(&self, caller: &Principal, id: ComputeId) -> Result<ComputeInfo> {
+        caller.require(&[Role::Controller])?;
+        self.0.roster.lock().find(id)?.admits_clients.store(true, Relaxed);
+        self.inspect(caller, id).await
+    }
+
+    async fn inspect(&self, caller: &Principal, id: ComputeId) -> Result<ComputeInfo> {
+        caller.require(&[Role::Controller])?;
+        let entry = self.0.roster.lock().find(id)?;
+        let compute = entry.started().await.map_err(session::over)?;
+        compute.termination().check().map_err(session::over)?;
+        Ok(compute.info())
+    }
+}

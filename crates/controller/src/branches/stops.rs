@@ -1,0 +1,113 @@
+//! Stopping and fencing a branch's computes while it keeps its timeline.
+
+use futures::future::join_all;
+use silt_base::{Context, Error, ErrorKind, Result};
+use silt_wire::protocol::compute::unlogged_data_lost;
+
+use super::{BranchPath, Branches};
+use crate::rows::{Branch, Receipt, RequestId, Slot, Tenant, TenantFacts, Timeline};
+
+impl Branches {
+    /// Returns why a stop that was to be clean leaves unlogged tables empty, if it does.
+    pub async fn stop(
+        &self,
+        path: BranchPath<'_>,
+        kill: bool,
+        request: RequestId,
+    ) -> Result<Option<Error>> {
+        let find = |transaction| async move { Receipt::find(&transaction, request).await };
+        if let Some(receipt) = self.rows.transact(find).await? {
+            return Ok(receipt.made.map(Error::conflict));
+        }
+        let branch = self.get(path).await?;
+        request.caller.require_access(&branch)?;
+        let timeline = branch.timeline_ref();
+        let mut loss = self.computes.stop_all(timeline.id, kill).await?;
+        if loss.is_none()
+            && !kill
+            && let Some(timeline) = self.if_in_doubt(timeline).await?
+        {
+            let has_lost = Box::pin(self.has_lost_rows(&timeline, None)).await;
+            let has_lost =
+                has_lost.context("it has stopped, but may not have saved unlogged tables")?;
+            loss = has_lost.then(|| unlogged_data_lost("it crashed, or its host is lost"));
+        }
+        let made = &loss.map(|loss| loss.to_string());
+        let record = self.rows.transact(|transaction| async move {
+            let key = Timeline::at(timeline);
+            let (receipt, timeline) =
+                tokio::try_join!(Receipt::find(&transaction, request), transaction.get(&key))?;
+            // Another copy of the request may have taken the doubt away.
+            if let Some(receipt) = receipt {
+                return Ok(receipt.made.or(made.clone()));
+            }
+            if let Some(timeline) = timeline.filter(|it| it.may_have_crashed) {
+                transaction.put(&Timeline { may_have_crashed: false, ..timeline });
+            }
+            transaction.put(&Receipt { made: made.clone(), ..Receipt::new(request) });
+            path.audit(request, "compute.stop").record(&transaction);
+            Ok(made.clone())
+        });
+        Ok(record.await?.map(Error::conflict))
+    }
+
+    /// Ends the sessions of a branch whose tenant is being deleted, and may be undeleted. Whatever
+    /// has started after an undelete is left alone, however late this runs.
+    pub async fn suspend_with_tenant(&self, tenant: &TenantFacts, branch: &Branch) -> Result<()> {
+        let is_marked = || async {
+            let now = self.rows.get(&Tenant::at(&tenant.name)).await?;
+            Ok(now.is_some_and(|now| now.facts.id == tenant.id && now.is_being_deleted))
+        };
+        let key = Timeline::at(branch.timeline_ref());
+        let stop_and_fence = async {
+            let slots = self.rows.all(Slot::of(branch.timeline)).await?;
+            if !slots.is_empty() && is_marked().await? {
+                let computes = slots.iter().flat_map(Slot::computes);
+                let stops =
+                    Vec::from_iter(computes.map(|it| self.computes.stop_unless_stalled(it)));
+                join_all(stops).await.into_iter().collect::<Result<()>>()?;
+            }
+            match self.rows.get(&key).await? {
+                Some(timeline) => self.depose_if(&timeline, is_marked).await,
+                None => Ok(()),
+            }
+        };
+        let Err(error) = stop_and_fence.await else { return Ok(()) };
+        match self.rows.get(&key).await? {
+            Some(timeline) if !timeline.is_ended && is_marked().await? => {
+                self.fence_without_quorum(&timeline, error).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Ends the sessions of a writer whose host counts as down, and so has not been told to stop it.
+    /// No writer is hit that was elected after `is_due` was asked.
+    pub(super) async fn depose_if<F: Future<Output = Result<bool>>>(
+        &self,
+        timeline: &Timeline,
+        is_due: impl Fn() -> F,
+    ) -> Result<()> {
+        let log = self.history.log(timeline);
+        while log.membership().is_some() {
+            let seen = log.head_in_detail().await?;
+            if !is_due().await? {
+                break;
+            }
+            match log.depose_writer_of(&seen).await {
+                Err(error) if error.kind() == ErrorKind::Superseded => {
+                    if log.head_in_detail().await?.term == seen.term {
+                        return Err(Error::unavailable(error));
+                    }
+                }
+                fenced => {
+                    if let Some(claim) = fenced?.claim {
+                        self.computes.outlast_holder(&claim).await;
+                    }
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,171 @@
+//! Has hosts stop computes, cleanly unless a kill is asked for.
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use silt_base::{Error, ErrorKind, Result, TimelineId};
+use tokio::time::sleep;
+
+use super::{Computes, Ending, PROMPT_ANSWER};
+use crate::cluster::roster::Known;
+use crate::rows::{Compute, Row, Slot};
+
+/// Any role can hold up a shutdown. So a fence waits only this long for a stop that makes no progress.
+const STALL_PATIENCE: Duration = Duration::from_secs(3);
+const STALL_PATIENCE_FOR_UNLOGGED: Duration = Duration::from_secs(30);
+const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// After this a request is answered, and its stop goes on.
+const OUTCOME_PATIENCE: Duration = Duration::from_secs(25);
+const STILL_STOPPING: &str =
+    "the compute is still stopping; `silt compute stop --kill` would crash it";
+/// A host that has died counts as down sooner than this.
+const SILENCE_PATIENCE: Duration = Duration::from_secs(5);
+
+impl Computes {
+    /// Stops a compute and ends its lease. If its host is down, the host is told when it is back.
+    pub async fn stop(&self, compute: &Compute, kill: bool) -> Result<()> {
+        self.stop_and_tell_loss(compute, kill).await.map(drop)
+    }
+
+    /// Stops the writer and the read-only computes that were started for `timeline`. Returns why
+    /// that has lost unlogged data, if a host says that it has.
+    pub async fn stop_all(&self, timeline: TimelineId, kill: bool) -> Result<Option<Error>> {
+        let slots = self.rows.all(Slot::of(timeline)).await?;
+        let computes = slots.iter().flat_map(Slot::computes);
+        let stops = join_all(computes.map(|compute| self.stop_and_tell_loss(compute, kill))).await;
+        stops.into_iter().try_fold(None, |loss, stop| Ok(loss.or(stop?)))
+    }
+
+    /// Like a clean [`Self::stop`], for a compute that is about to be fenced or has a broken host. It
+    /// waits for as long as the stop advances, and kills one that stalls.
+    pub async fn stop_unless_stalled(&self, compute: &Compute) -> Result<()> {
+        tokio::select! {
+            stopped = self.stop(compute, false) => stopped,
+            () = self.until_stalled(compute) => {
+                tracing::warn!(compute = %compute.id, "its stop has stalled, so it is killed");
+                self.record_doubt(compute).await?;
+                self.stop(compute, true).await
+            }
+        }
+    }
+
+    /// Whether a compute on a broken host still does its work. The host may then only be starved.
+    pub async fn is_still_served(&self, compute: &Compute) -> bool {
+        let may_be_starved =
+            self.nodes.roster().get(compute.host).is_some_and(Known::may_be_starved);
+        let host = self.host(compute).with_timeout(PROMPT_ANSWER);
+        may_be_starved && host.check_storage(compute.id).await.is_ok()
+    }
+
+    /// Ends a compute on a broken host, unless it is still served.
+    pub async fn evacuate(&self, compute: &Compute, host: &Known) -> Result<()> {
+        let prompt = self.host(compute).with_timeout(PROMPT_ANSWER);
+        let (is_served, info) =
+            tokio::join!(self.is_still_served(compute), prompt.inspect(compute.id));
+        match info {
+            _ if is_served => Ok(()),
+            // It has lost its storage, so its clients would wait for a stop that can save nothing.
+            Ok(info) if host.may_be_starved() && !info.has_unlogged_data => {
+                self.stop(compute, true).await
+            }
+            _ => self.stop_unless_stalled(compute).await,
+        }
+    }
+
+    /// Has the timeline's writer save all that it holds, where the state lives on behind a seal.
+    /// It gives up on a silent host without waiting for that to count as down.
+    pub async fn stop_before_seal(&self, timeline: TimelineId) -> Result<()> {
+        let Some(writer) = &self.writer(timeline).await? else { return Ok(()) };
+        let stopped = tokio::select! {
+            stopped = self.stop_unless_stalled(writer) => stopped,
+            silence = self.until_silent(writer) => Err(silence),
+        };
+        if stopped.is_ok() { Ok(()) } else { self.record_doubt(writer).await }
+    }
+
+    async fn stop_and_tell_loss(&self, compute: &Compute, kill: bool) -> Result<Option<Error>> {
+        let answer = match kill {
+            true => {
+                self.nodes
+                    .unless_down(compute.host, self.host(compute).stop(compute.id, true))
+                    .await
+            }
+            false => self.ask_for_clean_stop(compute).await,
+        };
+        match answer {
+            Err(loss) if loss.kind() == ErrorKind::Conflict => {
+                self.record_vanished(compute).await.map(|()| Some(loss))
+            }
+            Err(slow) if slow.kind() == ErrorKind::Busy => Err(slow),
+            Err(error) if !self.nodes.roster().is_down(compute.host) => Err(error),
+            // That one can stop it cleanly.
+            Err(error) if !kill && self.nodes.is_reached_by_another_controller(compute.host) => {
+                Err(error)
+            }
+            Err(_) => self.record_lost(compute).await.map(|()| None),
+            Ok(()) if kill => self.record_gone(compute).await.map(|()| None),
+            Ok(()) => self.record_over(compute).await.map(|()| None),
+        }
+    }
+
+    /// Waits for the outcome, since a repeat could find a successor in its place. A host that counts as
+    /// down may still be saving, so it is given up only if it is silent too.
+    async fn ask_for_clean_stop(&self, compute: &Compute) -> Result<()> {
+        let (host, prompt) = (self.host(compute), self.host(compute).with_timeout(PROMPT_ANSWER));
+        let is_heard = || self.nodes.roster().get(compute.host).is_some_and(|it| !it.is_silent());
+        let is_down = || self.nodes.roster().is_down(compute.host);
+        let began = Instant::now();
+        loop {
+            let error =
+                match self.nodes.unless_down(compute.host, host.stop(compute.id, false)).await {
+                    Err(error) if error.kind() == ErrorKind::Unavailable && is_heard() => error,
+                    answer => return answer,
+                };
+            match prompt.inspect(compute.id).await {
+                Ok(_) if began.elapsed() < OUTCOME_PATIENCE => {}
+                Ok(_) => return Err(Error::busy(STILL_STOPPING)),
+                Err(over) if over.kind() == ErrorKind::NotFound => {
+                    return prompt.stop(compute.id, true).await;
+                }
+                // A host that is stopping takes no calls, but reports.
+                Err(_) if self.rows.get(&compute.key()).await?.is_none() => return Ok(()),
+                Err(_) if began.elapsed() < SILENCE_PATIENCE && !is_down() => {}
+                Err(_) => return Err(error),
+            }
+            sleep(PROGRESS_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Ends the lease of a compute that its host says is over.
+    pub async fn record_over(&self, compute: &Compute) -> Result<()> {
+        let host = self.host(compute).with_timeout(PROMPT_ANSWER);
+        match compute.pin.is_some() || host.has_kept_unlogged_data(compute.id).await == Ok(true) {
+            true => self.end_lease(compute, Ending::Clean).await,
+            false => self.record_vanished(compute).await,
+        }
+    }
+
+    async fn until_stalled(&self, compute: &Compute) {
+        let host = self.host(compute).with_timeout(PROMPT_ANSWER);
+        loop {
+            sleep(PROGRESS_CHECK_INTERVAL).await;
+            let Ok(info) = host.inspect(compute.id).await else { continue };
+            let patience =
+                if info.has_unlogged_data { STALL_PATIENCE_FOR_UNLOGGED } else { STALL_PATIENCE };
+            if info.stop_stalled_for >= Some(patience) {
+                return;
+            }
+        }
+    }
+
+    async fn until_silent(&self, compute: &Compute) -> Error {
+        let host = self.host(compute).with_timeout(PROMPT_ANSWER);
+        loop {
+            sleep(PROGRESS_CHECK_INTERVAL).await;
+            match host.inspect(compute.id).await {
+                Err(error) if error.kind() != ErrorKind::NotFound => return error,
+                _ => {}
+            }
+        }
+    }
+}
