@@ -71,6 +71,7 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 - [Free-space maps](free-space.md): estimated from a log that does not mention them.
 - [Statistics](statistics.md): keeping autovacuum's counts while a branch sleeps.
 - [Import](import.md): opening someone else's data directory safely.
+- [Comparing a copy](comparing-a-copy.md): finding where a copy over SQL differs from its source.
 
 ## The control plane
 

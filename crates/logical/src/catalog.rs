@@ -19,6 +19,27 @@ pub enum Kind {
     MaterializedView,
 }
 
+#[derive(Deserialize)]
+pub struct Roles {
+    /// One that is no superuser.
+    pub has_app: bool,
+    /// Those that a branch does not have already.
+    pub made: Vec<String>,
+    /// Unquoted.
+    pub superusers: Vec<String>,
+    /// From row security. Unquoted.
+    pub exempt: Vec<String>,
+}
+
+impl Roles {
+    pub const QUERY: &str = "SELECT
+        EXISTS (SELECT FROM pg_roles WHERE rolname = 'app' AND NOT rolsuper) AS has_app,
+        ARRAY(SELECT quote_ident(rolname) FROM pg_roles
+            WHERE rolname !~ '^pg_' AND rolname NOT IN ('app', 'admin', 'silt_role_admin')) AS made,
+        ARRAY(SELECT rolname FROM pg_roles WHERE rolsuper AND rolname !~ '^pg_') AS superusers,
+        ARRAY(SELECT rolname FROM pg_roles WHERE rolsuper OR rolbypassrls) AS exempt";
+}
+
 #[derive(Clone, Deserialize)]
 pub struct Relation {
     pub oid: u32,
@@ -28,7 +49,6 @@ pub struct Relation {
     /// Its schema and its name, unquoted.
     pub path: [String; 2],
     pub kind: Kind,
-    pub is_populated: bool,
     /// The topmost table that it is a partition of, or else itself.
     pub root: u32,
     pub root_name: String,
@@ -36,14 +56,25 @@ pub struct Relation {
     /// Row security applies to our role.
     pub is_thinned: bool,
     pub is_locked: bool,
+    /// Of an extension.
+    pub is_member: bool,
+    /// Its topmost table, or one beneath that, hashes an enum, whose values get other OIDs in a copy.
+    pub is_routed_by_oid: bool,
 }
 
 impl Relation {
+    /// The OID of `pg_class`.
+    pub const CATALOG: u32 = 1259;
     pub const QUERY: &str = include_str!("sql/relations.sql");
     pub const NOT_THIS_TABLE: SqlState = SqlState::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE;
 
     pub fn is_table(&self) -> bool {
         matches!(self.kind, Kind::Table | Kind::PartitionedTable)
+    }
+
+    /// An extension's table may turn out to need copying too.
+    pub fn needs_lock(&self) -> bool {
+        self.is_table() && (self.is_readable || !self.is_member)
     }
 
     /// A query of this table's `rows`, which fails with [`Self::NOT_THIS_TABLE`] before the first

@@ -12,7 +12,7 @@ use crate::rehearsal::refusal;
 #[derive(Clone, PartialEq, Eq, Deserialize)]
 pub struct Database {
     pub major: u32,
-    encoding: String,
+    pub encoding: String,
     collation: String,
     ctype: String,
     provider: Provider,

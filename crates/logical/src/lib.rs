@@ -2,12 +2,15 @@
 //! us only read.
 //!
 //! A [`Snapshot`] of the source yields a [`Plan`]. A rehearsal on one empty branch drops from the plan
-//! what `app` cannot make, and the rest is loaded into another.
+//! what `app` cannot make, and is compared with the source. The rest is loaded into another.
 
 mod archive;
 mod catalog;
+mod comparison;
 mod connection;
 mod database;
+mod definitions;
+mod environment;
 mod load;
 mod masking;
 mod plan;
@@ -16,6 +19,7 @@ mod rehearsal;
 mod relay;
 mod rows;
 mod snapshot;
+mod step;
 
 pub use connection::Server;
 pub use masking::{Masking, MaskingKey, Rules, draft};

@@ -1,6 +1,6 @@
 //! Carries out a rehearsed plan, with many sessions side by side.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -18,11 +18,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::catalog::{Kind, Relation};
 use crate::connection::Session;
-use crate::plan::{Phase, Plan, Step};
+use crate::plan::Plan;
 use crate::printable;
 use crate::reader::Reader;
 use crate::rehearsal::{PIPELINE, Target};
 use crate::rows::Range;
+use crate::step::{Phase, Step};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// A commit that writes WAL and leaves nothing. Once it is saved, so is every commit before it.
@@ -143,7 +144,7 @@ impl Plan {
         let readers = &AtomicU64::new(tables.len() as u64 + 1);
         // The source's migrations and vacuums need not wait for our indexes.
         let leave = async || match readers.fetch_sub(1, Relaxed) {
-            1 => source.end().await,
+            1 => self.snapshot.check_labels_unchanged().await.and(source.end().await),
             _ => Ok(()),
         };
         let tables = all(tables.into_iter().map(async |(table, ranges)| {
@@ -200,15 +201,36 @@ impl Plan {
         in_order(session, self.steps.iter().filter(is_left)).await?;
         workers.side_by_side(self.steps_of(Phase::ForeignKeys)).await?;
         in_order(session, self.masking.iter().flat_map(|it| &it.sequence_steps)).await?;
-        in_order(session, self.steps_of(Phase::AfterKeys)).await?;
-        in_order(session, self.steps_of(Phase::Privileges)).await?;
-        in_order(session, self.steps_of(Phase::Views)).await?;
+        let is_next = |step: &&Step| (Phase::AfterKeys..Phase::Views).contains(&step.phase);
+        in_order(session, self.steps.iter().filter(is_next)).await?;
+        refresh(session, self.steps_of(Phase::Views)).await?;
+        let enter = &self.snapshot.environment.for_loading();
         let roots = relations.iter().filter(|it| it.kind != Kind::Sequence && it.root == it.oid);
-        all(roots.map(async |it| workers.run(&it.name, &format!("ANALYZE {}", it.name)).await))
-            .await?;
-        in_order(session, self.steps_of(Phase::Settings)).await?;
+        all(roots
+            .map(async |it| workers.run(&it.name, &format!("{enter}ANALYZE {}", it.name)).await))
+        .await?;
+        in_order(session, self.steps.iter().filter(|it| it.phase >= Phase::Settings)).await?;
         session.run(SAVE).await
     }
+}
+
+/// A view waits for those that it reads, which no catalog tells if it does so through a function.
+async fn refresh(session: &Session, views: &[Step]) -> Result<()> {
+    let (mut queue, mut put_off) = (VecDeque::from_iter(views), 0);
+    while let Some(view) = queue.pop_front() {
+        let Err(error) = session.client.batch_execute(&view.sql).await else {
+            put_off = 0;
+            continue;
+        };
+        if error.code() != Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE)
+            || put_off == queue.len()
+        {
+            return Err(session.failure(error)).context(printable(&view.what));
+        }
+        put_off += 1;
+        queue.push_back(view);
+    }
+    Ok(())
 }
 
 async fn in_order(session: &Session, steps: impl IntoIterator<Item = &Step>) -> Result<()> {

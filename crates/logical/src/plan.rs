@@ -1,61 +1,28 @@
 //! The statements that make the source's roles and schema, in their order.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 
-use postgres_protocol::escape::escape_identifier;
+use postgres_protocol::escape::{escape_identifier, escape_literal};
 use serde::{Deserialize, Serialize};
 use silt_base::{PostgresVersion, Result};
-use silt_postgres::image::{ADMIN_ROLE, APP_ROLE};
+use silt_postgres::image::{ADMIN_ROLE, APP_ROLE, FORMER_SUPERUSERS};
 
-use crate::archive::{Entry, Section};
+use crate::archive::Entry;
+use crate::comparison::{ObjectId, Objects};
 use crate::database::Database;
+use crate::definitions::{Key, schema_steps, split_keys};
 use crate::masking::Masking;
 use crate::printable;
 use crate::rows::LargeObject;
 use crate::snapshot::Snapshot;
+use crate::step::{Phase, Step};
 
-/// Entries about the session and the database, which are made in other ways.
-const PREAMBLE: [&str; 5] =
-    ["ENCODING", "STDSTRINGS", "SEARCHPATH", "DATABASE", "DATABASE PROPERTIES"];
-/// The beginnings of the kinds that link a database to others. They may hold passwords, so they are
-/// not even tried: a statement that fails is logged.
-const LINKS: [&str; 5] = ["FOREIGN ", "SERVER", "USER MAPPING", "PUBLICATION", "SUBSCRIPTION"];
-/// The kinds without which tables and views still hold, accept and show the same rows, unless one
-/// of those then fails itself.
-const DISPENSABLE: [&str; 11] = [
-    "ACL",
-    "COMMENT",
-    "DEFAULT ACL",
-    "EVENT TRIGGER",
-    "EXTENSION",
-    "FUNCTION",
-    "PROCEDURAL LANGUAGE",
-    "PROCEDURE",
-    "SECURITY LABEL",
-    "STATISTICS",
-    "TRANSFORM",
-];
-/// The kinds that `ALTER ... OWNER TO` names just as `DROP` does.
-const OWNED: [&str; 17] = [
-    "AGGREGATE",
-    "COLLATION",
-    "CONVERSION",
-    "DOMAIN",
-    "FUNCTION",
-    "MATERIALIZED VIEW",
-    "OPERATOR",
-    "OPERATOR CLASS",
-    "OPERATOR FAMILY",
-    "PROCEDURE",
-    "SEQUENCE",
-    "STATISTICS",
-    "TABLE",
-    "TEXT SEARCH CONFIGURATION",
-    "TEXT SEARCH DICTIONARY",
-    "TYPE",
-    "VIEW",
-];
+/// From this version on, Postgres builds an index with a search path of its own, though it adds a
+/// row to one with the session's.
+const BUILDS_WITHOUT_PATH: u32 = 17;
+/// The kinds whose statements run the source's functions.
+const COMPUTING: [&str; 3] = ["INDEX", "CONSTRAINT", "CHECK CONSTRAINT"];
 
 /// Something of the source that the copy lacks.
 #[derive(Debug, Serialize, Deserialize)]
@@ -79,53 +46,6 @@ impl fmt::Display for Omission {
     }
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Phase {
-    #[default]
-    BeforeRows,
-    /// Once the table with this OID has its rows.
-    Index(u32),
-    /// Unlike an index, a constraint keeps others out of the table while it is made.
-    Constraint(u32),
-    /// Partitioned indexes, which foreign keys may need.
-    AfterIndexes,
-    ForeignKeys,
-    /// Triggers and policies, which must not see the load.
-    AfterKeys,
-    /// An owner may have given up rights that the load needs.
-    Privileges,
-    /// Materialized views are computed anew, with their owners' privileges.
-    Views,
-    /// They would apply to the load's own sessions.
-    Settings,
-}
-
-/// Statements that succeed or fail together.
-#[derive(Default, Deserialize)]
-pub struct Step {
-    pub what: String,
-    pub sql: String,
-    #[serde(skip)]
-    pub phase: Phase,
-    #[serde(skip)]
-    pub entry: Option<Entry>,
-}
-
-impl Step {
-    pub fn is_essential(&self) -> bool {
-        let is_essential = |it: &Entry| !DISPENSABLE.contains(&&*it.kind) && !self.is_link();
-        self.phase == Phase::Views || self.entry.as_ref().is_some_and(is_essential)
-    }
-
-    pub fn is_link(&self) -> bool {
-        self.entry.as_ref().is_some_and(|it| LINKS.iter().any(|link| it.kind.starts_with(link)))
-    }
-
-    pub fn entry_of_kind(&self, kind: &str) -> Option<&Entry> {
-        self.entry.as_ref().filter(|entry| entry.kind == kind)
-    }
-}
-
 pub struct Plan {
     pub(crate) snapshot: Snapshot,
     pub(crate) masking: Option<Masking>,
@@ -136,6 +56,30 @@ pub struct Plan {
     pub(crate) vouched: Vec<String>,
     pub(crate) large_objects: Vec<LargeObject>,
     pub(crate) omissions: Vec<Omission>,
+    pub(crate) objects: Objects,
+    /// The members of extensions that are copied like any other object.
+    pub(crate) strays: BTreeSet<ObjectId>,
+    /// The OIDs of what must not be made although it can be, each with the reason.
+    pub(crate) barred: HashMap<u32, String>,
+    version: PostgresVersion,
+    trusted: Vec<String>,
+}
+
+/// What `pg_dump` does not say of its entries.
+#[derive(Deserialize)]
+struct Particulars {
+    /// The schema and name of each partition that is being detached, and of its indexes.
+    detached: Vec<[String; 2]>,
+    /// The indexes whose functions look names up as they run.
+    path_dependent: Vec<u32>,
+}
+
+#[derive(Deserialize)]
+struct Refresh {
+    oid: u32,
+    name: String,
+    owner: String,
+    unfilled: Option<String>,
 }
 
 impl Plan {
@@ -145,29 +89,129 @@ impl Plan {
         mut masking: Option<Masking>,
     ) -> Result<Self> {
         let source = &snapshot.session;
-        let (entries, mut steps, settings, mut omissions, keys) = tokio::try_join!(
-            snapshot.schema(version),
-            source.rows::<Step>(include_str!("sql/roles.sql")),
-            source.rows::<Step>(include_str!("sql/settings.sql")),
+        let (objects, mut omissions, mut large_objects) = tokio::try_join!(
+            Objects::of(source),
             source.rows::<Omission>(include_str!("sql/omissions.sql")),
-            source.rows::<Key>(include_str!("sql/keys.sql")),
+            LargeObject::all(source),
         )?;
-        snapshot.check_schemas_unchanged().await?;
-        omissions.extend(storage_omissions(&entries));
+        omissions.extend(source.rows::<Omission>(include_str!("sql/converted.sql")).await?);
+        omissions.extend(snapshot.environment.omissions());
         omissions.extend(masking.iter_mut().flat_map(|it| it.unclassified.drain(..)));
-        steps.extend(entries.iter().filter_map(|entry| refresh(&snapshot, entry)));
-        steps.extend(schema_steps(entries));
-        steps.extend(settings.into_iter().map(|step| Step { phase: Phase::Settings, ..step }));
-        split_keys(&mut steps, keys);
-        steps.sort_by_key(|step| step.phase);
-
-        let mut large_objects = LargeObject::all(source).await?;
         if masking.is_some() && !large_objects.is_empty() {
             let what = format!("{} large objects", std::mem::take(&mut large_objects).len());
             omissions.push(Omission::new(&what, "no rule can mask them"));
         }
-        let (database, vouched) = (snapshot.database.clone(), Vec::new());
-        Ok(Self { snapshot, masking, database, steps, vouched, large_objects, omissions })
+        let mut plan = Self {
+            database: snapshot.database.clone(),
+            snapshot,
+            masking,
+            large_objects,
+            omissions,
+            objects,
+            version,
+            steps: Vec::new(),
+            vouched: Vec::new(),
+            strays: BTreeSet::new(),
+            barred: HashMap::new(),
+            trusted: Vec::new(),
+        };
+        plan.steps = plan.read_steps().await?;
+        let entries = plan.steps.iter().filter_map(|it| it.entry.as_ref());
+        plan.omissions.extend(storage_omissions(entries));
+        let roles = &plan.snapshot.roles;
+        if roles.has_app
+            && !roles.made.is_empty()
+            && plan.steps_of(Phase::MembershipsOfApp).is_empty()
+        {
+            let why =
+                "it takes over from admin, or has no part in this database, so it joins every role";
+            plan.omissions.push(Omission::new("the limits of role app", why));
+        }
+        Ok(plan)
+    }
+
+    async fn read_steps(&self) -> Result<Vec<Step>> {
+        let Snapshot { session: source, environment, .. } = &self.snapshot;
+        let (mut entries, mut steps, settings, inherited, keys, views, particulars) = tokio::try_join!(
+            self.snapshot.schema(self.version, &self.strays),
+            source.rows::<Step>(include_str!("sql/roles.sql")),
+            source.rows::<Step>(include_str!("sql/settings.sql")),
+            source.rows::<Step>(include_str!("sql/detached.sql")),
+            source.rows::<Key>(include_str!("sql/keys.sql")),
+            source.rows::<Refresh>(include_str!("sql/refreshes.sql")),
+            source.row::<Particulars>(include_str!("sql/particulars.sql")),
+        )?;
+        self.snapshot.check_schemas_unchanged().await?;
+        let Particulars { detached, mut path_dependent } = particulars;
+        entries.retain(|it| {
+            !it.kind.ends_with(" ATTACH")
+                || !detached.contains(&[it.schema.clone(), it.name.clone()])
+        });
+        path_dependent.retain(|_| self.version.major() >= BUILDS_WITHOUT_PATH);
+        steps.extend(schema_steps(entries, &path_dependent));
+        split_keys(&mut steps, keys);
+        let enter = environment.for_loading();
+        for step in steps.iter_mut().filter(|it| it.entry.as_ref().is_some_and(computes)) {
+            step.sql.insert_str(0, &enter);
+        }
+        steps.extend(self.refreshes(views, &steps));
+        steps.extend(inherited.into_iter().chain(environment.steps()).chain(settings));
+        steps.extend(self.objects.memberships(&self.strays).chain([self.exemptions()]));
+        steps.sort_by_key(|step| step.phase);
+        Ok(steps)
+    }
+
+    /// Plans anew, with `strays` taken for objects that belong to no extension.
+    pub(crate) async fn adopt(&mut self, strays: Vec<ObjectId>) -> Result<()> {
+        for table in self.snapshot.adopt(&strays)?.iter().filter(|_| self.masking.is_some()) {
+            let why = "a table of an extension can have no masking rules";
+            self.omissions.push(Omission::new(&format!("the rows of {table}"), why));
+        }
+        self.strays.extend(strays);
+        self.steps = self.read_steps().await?;
+        self.vouch_for(&self.trusted.clone()).await
+    }
+
+    fn refreshes(&self, views: Vec<Refresh>, steps: &[Step]) -> Vec<Step> {
+        let made = steps.iter().filter_map(|it| Some(it.entry_of_kind("MATERIALIZED VIEW")?.oid));
+        let (made, enter) = (BTreeSet::from_iter(made), self.snapshot.environment.for_queries());
+        let leave = steps.iter().find(|it| it.phase == Phase::MembershipsOfApp);
+        let refresh = |Refresh { name, owner, unfilled, .. }| {
+            let mut sql = format!("{enter}REFRESH MATERIALIZED VIEW {name}");
+            if let Some(other) = unfilled {
+                let why =
+                    escape_literal(&format!("it reads {other}, which has not been populated"));
+                sql = format!("DO {}", escape_literal(&format!("BEGIN RAISE '%', {why}; END")));
+            }
+            // Row security must find `app` with the memberships that it has in the source.
+            if let Some(leave) = leave.filter(|_| owner == APP_ROLE) {
+                let options =
+                    if self.version.major() < 16 { "" } else { "WITH INHERIT true, SET true" };
+                let (leave, roles) = (leave.sql.trim_end_matches(';'), &self.snapshot.roles.made);
+                sql = format!("{leave}; {sql}; GRANT {} TO {APP_ROLE} {options}", roles.join(", "));
+            }
+            Step {
+                is_essential: true,
+                ..Step::new(Phase::Views, format!("the rows of {name}"), sql)
+            }
+        };
+        views.into_iter().filter(|it| made.contains(&it.oid)).map(refresh).collect()
+    }
+
+    fn exemptions(&self) -> Step {
+        let list = |setting: &str, roles: &[String]| {
+            let others = roles.iter().filter(|it| ![APP_ROLE, ADMIN_ROLE].contains(&&***it));
+            let roles = Vec::from_iter(others.map(|it| escape_literal(it))).join(", ");
+            format!("SELECT set_config('silt.{setting}', ARRAY[{roles}]::name[]::text, true);")
+        };
+        let sql = [
+            &list("former_superusers", &self.snapshot.roles.superusers),
+            &list("exempt_roles", &self.snapshot.roles.exempt),
+            FORMER_SUPERUSERS,
+            include_str!("sql/exemptions.sql"),
+        ];
+        let what = "the access of superusers' views and functions".into();
+        Step { is_essential: true, ..Step::new(Phase::Exemptions, what, sql.concat()) }
     }
 
     /// Has a superuser create those of the source's extensions that an operator has named. Of the
@@ -178,6 +222,7 @@ impl Plan {
             name: String,
             schema: String,
         }
+        (self.trusted, self.vouched) = (trusted.into(), Vec::new());
         let query = "SELECT extname AS name, nspname AS schema
             FROM pg_extension e JOIN pg_namespace n ON n.oid = extnamespace ORDER BY e.oid";
         let extensions: Vec<Extension> = self.snapshot.session.rows(query).await?;
@@ -218,7 +263,13 @@ impl Plan {
     }
 }
 
-fn storage_omissions(entries: &[Entry]) -> Vec<Omission> {
+/// Postgres looks into the functions of a generated column or a partition key as it makes the table.
+fn computes(entry: &Entry) -> bool {
+    let has = |words| entry.kind == "TABLE" && entry.create.contains(words);
+    COMPUTING.contains(&&*entry.kind) || has(" GENERATED ALWAYS AS (") || has("\nPARTITION BY ")
+}
+
+fn storage_omissions<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<Omission> {
     let mut all = BTreeSet::new();
     for Entry { tablespace, access_method, .. } in entries {
         if !tablespace.is_empty() {
@@ -229,97 +280,4 @@ fn storage_omissions(entries: &[Entry]) -> Vec<Omission> {
         }
     }
     all.iter().map(|(what, why)| Omission::new(what, why)).collect()
-}
-
-#[derive(Deserialize)]
-struct Key {
-    oid: u32,
-    build: String,
-    adopt: String,
-}
-
-/// Has the index of each key built beside its table's other indexes.
-fn split_keys(steps: &mut Vec<Step>, keys: Vec<Key>) {
-    let mut keys = HashMap::<_, _>::from_iter(keys.into_iter().map(|key| (key.oid, key)));
-    let builds = Vec::from_iter(steps.iter_mut().filter_map(|step| {
-        let Phase::Constraint(table) = step.phase else { return None };
-        let Key { build, adopt, .. } = keys.remove(&step.entry.as_ref()?.oid)?;
-        step.sql = adopt;
-        Some(Step { what: step.what.clone(), sql: build, phase: Phase::Index(table), entry: None })
-    }));
-    steps.extend(builds);
-}
-
-fn refresh(snapshot: &Snapshot, entry: &Entry) -> Option<Step> {
-    let oid = (entry.kind == "MATERIALIZED VIEW").then_some(entry.oid)?;
-    let name = &snapshot.relations.iter().find(|it| it.oid == oid && it.is_populated)?.name;
-    // The view's functions may count on the usual path.
-    let sql = format!("SET LOCAL search_path TO DEFAULT; REFRESH MATERIALIZED VIEW {name}");
-    Some(Step { what: format!("the rows of {name}"), sql, phase: Phase::Views, entry: None })
-}
-
-fn schema_steps(mut entries: Vec<Entry>) -> Vec<Step> {
-    let preamble = entries.extract_if(.., |it| PREAMBLE.contains(&&*it.kind));
-    let preamble = HashSet::<_>::from_iter(preamble.map(|it| it.id));
-    entries.retain(|it| !it.create.is_empty() && !it.needs.iter().any(|id| preamble.contains(id)));
-    let tables = entries.iter().filter(|it| it.kind == "TABLE").map(|it| (it.id, it.oid));
-    let tables = HashMap::<_, _>::from_iter(tables);
-
-    let (mut steps, mut phases, mut opened) = (Vec::new(), HashMap::new(), HashSet::new());
-    for entry in entries {
-        let table = entry.needs.iter().find_map(|id| tables.get(id).copied());
-        let phase = match (&*entry.kind, entry.section, table) {
-            ("ACL" | "DEFAULT ACL", ..) => Phase::Privileges,
-            (_, Section::PreData, _) => Phase::BeforeRows,
-            ("CONSTRAINT", _, Some(table)) => Phase::Constraint(table),
-            ("INDEX", _, Some(table)) => Phase::Index(table),
-            ("CONSTRAINT" | "INDEX" | "INDEX ATTACH", ..) => Phase::AfterIndexes,
-            ("FK CONSTRAINT", ..) => Phase::ForeignKeys,
-            _ => Phase::AfterKeys,
-        };
-        // Tables are loaded in any order, so what needs a late step waits for all of them.
-        let phase = match entry.needs.iter().filter_map(|id| phases.get(id)).max() {
-            None | Some(Phase::BeforeRows) => phase,
-            Some(needed) => phase.max(*needed).max(Phase::AfterIndexes),
-        };
-        phases.insert(entry.id, phase);
-
-        let handover = handover(&entry);
-        // Only a superuser can give an object to a role that could not have made it in that schema.
-        if handover.is_some() && !entry.schema.is_empty() && opened.insert(entry.schema.clone()) {
-            let schema = escape_identifier(&entry.schema);
-            let step =
-                |phase, sql| Step { what: format!("owners in {schema}"), sql, phase, entry: None };
-            steps.push(step(phase, format!("GRANT CREATE ON SCHEMA {schema} TO PUBLIC")));
-            let close = format!("REVOKE CREATE ON SCHEMA {schema} FROM PUBLIC");
-            steps.insert(0, step(Phase::Privileges, close));
-        }
-        let create = match &*entry.kind {
-            // This is how a grantor is named, and only a superuser could do it that way.
-            "ACL" => String::from_iter(entry.create.split_inclusive('\n').map(|line| {
-                let is_switch = line.starts_with("SET ") || line.starts_with("RESET ");
-                line.replacen("SESSION AUTHORIZATION", "ROLE", usize::from(is_switch))
-            })),
-            _ => entry.create.clone(),
-        };
-        let place = if entry.schema.is_empty() { "" } else { " in " };
-        let what = format!("{} {}{place}{}", entry.kind.to_lowercase(), entry.name, entry.schema);
-        let sql = create + &handover.unwrap_or_default();
-        steps.push(Step { what, sql, phase, entry: Some(entry) });
-    }
-    steps
-}
-
-/// Gives the entry's object to its owner. What the source's `admin` owns stays with `app`, since
-/// that name is a superuser's here.
-fn handover(entry: &Entry) -> Option<String> {
-    let object = match &*entry.kind {
-        _ if ["", APP_ROLE, ADMIN_ROLE].contains(&&*entry.owner) => return None,
-        "SCHEMA" => &format!("SCHEMA {}", escape_identifier(&entry.name)),
-        kind if OWNED.contains(&kind) => {
-            entry.drop.strip_prefix("DROP ")?.strip_suffix(";\n")?.trim_end_matches(" CASCADE")
-        }
-        _ => return None,
-    };
-    Some(format!("\nALTER {object} OWNER TO {}", escape_identifier(&entry.owner)))
 }

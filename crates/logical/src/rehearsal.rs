@@ -7,8 +7,10 @@ use postgres_protocol::escape::escape_literal;
 use silt_base::{Context, Result};
 
 use crate::archive::Section;
+use crate::comparison::Objects;
 use crate::connection::{Server, Session};
-use crate::plan::{Omission, Phase, Plan, Step};
+use crate::plan::{Omission, Plan};
+use crate::step::{Phase, Step};
 
 /// How many statements are sent ahead of their answers.
 pub const PIPELINE: usize = 64;
@@ -40,22 +42,27 @@ impl Target {
 }
 
 impl Plan {
-    /// Turns each step that fails on `target` into an omission.
-    pub async fn rehearse(&mut self, target: &Target) -> Result<()> {
+    /// Turns each step that fails on `target`, and each difference from the source that is left, into
+    /// an omission. Returns false if it has changed the plan instead, which then needs another rehearsal.
+    pub async fn rehearse(&mut self, target: &Target) -> Result<bool> {
         self.omissions.extend(self.database.create_nearest(&target.app).await?);
         target.run_as_admin(&self.vouched).await?;
         let session = &target.session().await?;
-        let attempts = stream::iter(&self.steps).map(async |step: &Step| match step.is_link() {
-            true => Ok(Some("a copy has no links to other servers".into())),
-            // With no rows, a view may well divide by zero.
-            false if step.phase == Phase::Views => {
-                let block =
-                    format!("BEGIN {}; EXCEPTION WHEN data_exception THEN NULL; END", step.sql);
-                refusal(session, &format!("DO {}", escape_literal(&block))).await
-            }
-            false => refusal(session, &step.sql).await,
-        });
+        let attempts = stream::iter(&self.steps).map(|step| self.attempt(session, step));
         let refusals: Vec<_> = attempts.buffered(PIPELINE).try_collect().await?;
+
+        let refused = self.steps.iter().zip(&refusals).filter(|(_, refusal)| refusal.is_some());
+        let refused = refused.filter_map(|(step, _)| Some(step.entry.as_ref()?.oid)).collect();
+        let mut found = self.compare(&Objects::of(session).await?, &refused);
+        found.strays.retain(|it| !self.strays.contains(it));
+        found.rebound.retain(|(oid, _)| !self.barred.contains_key(oid));
+        if !found.strays.is_empty() {
+            return self.adopt(found.strays).await.and(Ok(false));
+        }
+        if !found.rebound.is_empty() {
+            self.barred.extend(found.rebound);
+            return Ok(false);
+        }
 
         let mut lost = HashSet::new();
         for (step, refusal) in std::mem::take(&mut self.steps).into_iter().zip(refusals) {
@@ -71,11 +78,31 @@ impl Plan {
                 entry.section == Section::Neither && entry.needs.iter().any(|id| lost.contains(id))
             });
             if !goes_without_saying {
-                let is_essential = step.is_essential();
+                let is_essential = step.is_essential;
                 self.omissions.push(Omission { is_essential, ..Omission::new(&step.what, &why) });
             }
         }
-        Ok(())
+        self.omissions.extend(found.omissions);
+        Ok(true)
+    }
+
+    /// Returns why `step` is left out, if it is.
+    async fn attempt(&self, session: &Session, step: &Step) -> Result<Option<String>> {
+        if let Some(why) = step.entry.as_ref().and_then(|it| self.barred.get(&it.oid)) {
+            Ok(Some(why.clone()))
+        } else if step.is_link() {
+            Ok(Some("a copy has no links to other servers".into()))
+        } else if step.entry_of_kind("ACL").is_some_and(|it| it.schema == "pg_catalog") {
+            // Postgres would only warn.
+            Ok(Some("only a superuser can change the privileges of what is built in".into()))
+        } else if step.phase == Phase::Views {
+            // With no rows, a view may well divide by zero. It then stays unfilled for the next.
+            let excuses = "data_exception OR object_not_in_prerequisite_state";
+            let block = format!("BEGIN {}; EXCEPTION WHEN {excuses} THEN NULL; END", step.sql);
+            refusal(session, &format!("DO {}", escape_literal(&block))).await
+        } else {
+            refusal(session, &step.sql).await
+        }
     }
 }
 

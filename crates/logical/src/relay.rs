@@ -37,7 +37,12 @@ const PREPARED_BY_US: &str = "SELECT format('DEALLOCATE %I;', name) AS release
     FROM pg_prepared_statements WHERE from_sql AND prepare_time >= now()";
 
 /// Runs `pg_dump` to its end, and ends `reader`. The command must ask for UTF-8.
-pub async fn run(reader: Reader, pg_dump: &mut Command) -> Result<Output> {
+/// `edit` gives what is sent in place of each query.
+pub async fn run(
+    reader: Reader,
+    pg_dump: &mut Command,
+    edit: impl Fn(&str) -> String,
+) -> Result<Output> {
     // An abstract socket needs no directory. Any process can connect to it, so only ours is served.
     let host = format!("silt-{:032x}", rand::random::<u128>());
     let listener = UnixListener::bind(format!("\0{host}/{SOCKET}"))?;
@@ -53,7 +58,7 @@ pub async fn run(reader: Reader, pg_dump: &mut Command) -> Result<Output> {
                 break stream.into_split();
             }
         };
-        serve(&reader, from, to).await?;
+        serve(&reader, from, to, edit).await?;
         std::future::pending().await
     };
     let output = tokio::select! {
@@ -75,6 +80,7 @@ async fn serve(
     reader: &Reader,
     from: impl AsyncRead + Unpin,
     to: impl AsyncWrite + Unpin,
+    edit: impl Fn(&str) -> String,
 ) -> Result<()> {
     let (mut from, mut to) =
         (FramedRead::new(from, frames(0)), FramedWrite::new(to, BytesCodec::new()));
@@ -95,7 +101,7 @@ async fn serve(
         let query = match frame.as_deref() {
             None | Some([TERMINATE, ..]) => return Ok(()),
             Some([QUERY, _, _, _, _, query @ .., 0]) => {
-                str::from_utf8(query).map_err(Error::invalid)?
+                &edit(str::from_utf8(query).map_err(Error::invalid)?)
             }
             Some(_) => return Err(Error::internal("pg_dump has sent a message that is no query")),
         };

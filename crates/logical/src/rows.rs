@@ -7,8 +7,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::{SinkExt, TryFutureExt, TryStreamExt};
+use postgres_protocol::escape::escape_literal;
 use serde::Deserialize;
 use silt_base::{Error, Result};
+use tokio_postgres::error::SqlState;
 
 use crate::catalog::{Kind, Relation};
 use crate::connection::Session;
@@ -21,6 +23,7 @@ const PAGE_BYTES: u64 = 8192;
 const RANGE_PAGES_MIN: u64 = 512;
 const RANGE_PAGES_MAX: u64 = 32 * 1024;
 const RANGES_PER_SESSION: u64 = 2;
+const CHANGED_BY_CONVERSION: SqlState = SqlState::DIVISION_BY_ZERO;
 const CHUNK_BYTES: usize = 256 << 10;
 const LARGE_OBJECT_CHUNK_BYTES: i32 = 4 << 20;
 
@@ -29,6 +32,8 @@ pub struct Range {
     table: Relation,
     begin: String,
     read: String,
+    /// Begins the transaction that writes.
+    prepare: String,
     write: String,
     mask: Option<Arc<RowMask>>,
     /// Its size in the source.
@@ -75,12 +80,30 @@ impl Plan {
         };
         // A masked row may belong in another partition.
         let is_masked = mask.is_some() || selection != shape.columns;
-        let into = if is_masked { &table.root_name } else { &table.name };
+        let into = if is_masked || table.is_routed_by_oid { &table.root_name } else { &table.name };
+        let selection = selection.join(", ");
+        // Text that is converted may not come back as it was, so only a hash of letters has it converted.
+        let own = &*self.database.encoding;
+        let is_converted = mask.as_ref().is_some_and(|it| it.reads_letters())
+            && !["UTF8", "SQL_ASCII"].contains(&own);
+        let options =
+            format!("(ENCODING {})", escape_literal(if is_converted { "UTF8" } else { own }));
+        let guard = if is_converted { survives_conversion(&selection) } else { String::new() };
+        // The source quotes only its own keywords, and a newer version has more.
+        let quote =
+            |it: &String| if it.starts_with('"') { it.clone() } else { format!("\"{it}\"") };
+        let columns = Vec::from_iter(shape.columns.iter().map(quote)).join(", ");
         let write = match shape.columns.is_empty() {
             true => format!("COPY {into} FROM STDIN"),
-            false => format!("COPY {into} ({}) FROM STDIN", shape.columns.join(", ")),
+            false => format!("COPY {into} ({columns}) FROM STDIN {options}"),
         };
-        let selection = selection.join(", ");
+        // As when Postgres builds an index, `$user` in the search path means the table's owner.
+        let prepare = format!(
+            "BEGIN; SELECT set_config('role', pg_get_userbyid(relowner), true)
+            FROM pg_class WHERE oid = {}::regclass; {}",
+            escape_literal(into),
+            self.snapshot.environment.for_loading()
+        );
         let begin = self.snapshot.begin_reading(&table.name) + "; SET LOCAL enable_seqscan = off";
 
         let pages = u64::from(shape.pages).max(1);
@@ -89,11 +112,12 @@ impl Plan {
         let range = |first: u64| {
             let end = first + length;
             let bound = if end < pages { format!(" AND ctid < '({end},0)'") } else { "".into() };
-            let select = table.select(&selection, &format!("ctid >= '({first},0)'{bound}"));
+            let select = table.select(&selection, &format!("ctid >= '({first},0)'{bound}{guard}"));
             Range {
                 table: table.clone(),
                 begin: begin.clone(),
-                read: format!("COPY ({select}) TO STDOUT"),
+                read: format!("COPY ({select}) TO STDOUT {options}"),
+                prepare: prepare.clone(),
                 write: write.clone(),
                 mask: mask.clone(),
                 bytes: (end.min(pages) - first) * PAGE_BYTES,
@@ -101,6 +125,12 @@ impl Plan {
         };
         Ok((0..pages).step_by(length as usize).map(range).collect())
     }
+}
+
+/// A further condition on rows, which fails with [`CHANGED_BY_CONVERSION`] unless it holds.
+fn survives_conversion(selection: &str) -> String {
+    let row = format!("ROW({selection})::text COLLATE \"C\"");
+    format!(" AND 1 / (convert_from(convert_to({row}, 'UTF8'), 'UTF8') = {row})::int = 1")
 }
 
 impl Range {
@@ -112,9 +142,13 @@ impl Range {
         done: &AtomicU64,
     ) -> Result<()> {
         source.begin().await?;
-        source.run(&self.begin).await?;
+        tokio::try_join!(source.run(&self.begin), target.run(&self.prepare))?;
         let reading = |error: tokio_postgres::Error| match error.code() {
             Some(&Relation::NOT_THIS_TABLE) => self.table.renamed(),
+            Some(&CHANGED_BY_CONVERSION) => Error::invalid(
+                "a hash of text needs its row in UTF-8, which would change one of this table's \
+                 letters; hide that column, or hash no text of the table",
+            ),
             _ => source.failure(error),
         };
         let writing = |it| target.failure(it);
@@ -147,7 +181,7 @@ impl Range {
             )));
         }
         done.fetch_add(unreported, Relaxed);
-        source.end().await
+        tokio::try_join!(source.end(), target.run("COMMIT")).map(drop)
     }
 }
 

@@ -34,7 +34,7 @@ const VARIABLES: [(&str, &str); 10] = [
 
 /// Makes both sides spell values alike and in full, whatever is set for their roles and databases.
 /// With `row_security` off, a query that a policy would thin fails instead.
-const SPELLING: [&str; 12] = [
+const SPELLING: [&str; 13] = [
     "search_path = ''",
     "datestyle = iso",
     "intervalstyle = postgres",
@@ -44,6 +44,7 @@ const SPELLING: [&str; 12] = [
     "xmloption = content",
     "array_nulls = on",
     "standard_conforming_strings = on",
+    "quote_all_identifiers = off",
     "row_security = off",
     "client_min_messages = error",
     "jit = off",

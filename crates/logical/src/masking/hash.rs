@@ -4,6 +4,7 @@
 //! permutation never collides, always fits, and depends on nothing but the key and the value.
 
 use std::io::Write;
+use std::ops::RangeInclusive;
 
 use silt_base::{Error, Result};
 
@@ -134,6 +135,18 @@ impl MaskingKey {
     }
 }
 
+/// The integers that share their hashes with `number`, and zero or -1 if that is next to them.
+pub fn peers(number: i64) -> RangeInclusive<i64> {
+    if number < 0 {
+        let (first, last) = peers(!number).into_inner();
+        return !last..=!first;
+    }
+    match number.max(1).ilog2() {
+        ..SMALL_BITS => 0..=(1 << SMALL_BITS) - 1,
+        bits => 1 << bits..=i64::MAX >> (i64::MAX.ilog2() - bits),
+    }
+}
+
 /// Hashes some fields of each row of one table.
 pub struct RowMask {
     pub(super) key: MaskingKey,
@@ -141,6 +154,11 @@ pub struct RowMask {
 }
 
 impl RowMask {
+    /// Whether its rows must be in UTF-8.
+    pub fn reads_letters(&self) -> bool {
+        self.forms.contains(&Some(Form::Text))
+    }
+
     /// Appends the masked form of one row of `COPY`. The error quotes nothing of it.
     pub fn apply(&self, row: &[u8], output: &mut Vec<u8>) -> Result<()> {
         let mut apply = || {

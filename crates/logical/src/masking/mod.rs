@@ -5,6 +5,7 @@ mod draft;
 mod hash;
 mod rules;
 mod schema;
+mod sequences;
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -18,8 +19,9 @@ pub use self::hash::{MaskingKey, RowMask};
 pub use self::rules::Rules;
 use self::rules::{Named, Rule};
 use self::schema::{Column, ForeignKey, Schema, Table};
-use crate::plan::{Omission, Step};
+use crate::plan::Omission;
 use crate::snapshot::Snapshot;
+use crate::step::Step;
 
 /// What a rule comes to for one column.
 #[derive(PartialEq, Eq)]
@@ -108,20 +110,12 @@ impl Masking {
                     (heading.clone(), &Rule::Hide)
                 }
             };
-            let treatment = treat(column, rule).map_err(|why| {
-                rules.mistake(place.clone(), format_args!("{name}.{quoted} {why}"))
-            })?;
-            for sequence in
-                column.sequences.iter().filter(|_| treatment == Treatment::Hash(Form::Integer))
-            {
-                let sql = format!(
-                    "SELECT setval(seqrelid, least(top, seqmax))
-                    FROM pg_sequence, (SELECT max({quoted}) AS top FROM {name}) hashed
-                    WHERE seqrelid = {}::regclass AND seqincrement > 0
-                        AND top > (SELECT last_value FROM {sequence})",
-                    escape_literal(sequence)
-                );
-                self.sequence_steps.push(Step { what: sequence.clone(), sql, ..Step::default() });
+            let mistake = |why| rules.mistake(place.clone(), format_args!("{name}.{quoted} {why}"));
+            let treatment = treat(column, rule).map_err(mistake)?;
+            if treatment == Treatment::Hash(Form::Integer) {
+                for sequence in &column.sequences {
+                    self.sequence_steps.push(sequence.step(name, column).map_err(mistake)?);
+                }
             }
             decisions
                 .insert(column.name.clone(), Decision { quoted: quoted.clone(), treatment, place });

@@ -6,6 +6,7 @@ use serde::Deserialize;
 use silt_base::Result;
 
 use super::hash::Form;
+use super::sequences::Sequence;
 use crate::catalog::Relation;
 use crate::snapshot::Snapshot;
 
@@ -27,7 +28,7 @@ pub struct Column {
     /// A check or the partitions' bounds list its values.
     pub is_listed: bool,
     /// Those that give it values.
-    pub sequences: Vec<String>,
+    pub sequences: Vec<Sequence>,
 }
 
 impl Column {

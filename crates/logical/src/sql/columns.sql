@@ -39,12 +39,20 @@ SELECT root::int8 AS table, a.attname AS name, quote_ident(a.attname) AS quoted,
     (SELECT enumlabel FROM pg_enum WHERE enumtypid = base ORDER BY enumsortorder LIMIT 1) AS first_label,
     facts.is_required OR bases.is_required AS is_required, is_unique, is_listed,
     ARRAY(
-        SELECT oid::regclass::text FROM pg_class WHERE relkind = 'S' AND oid IN (
+        SELECT json_build_object('name', s.oid::regclass, 'rises', seqincrement > 0, 'cycles', seqcycle,
+            'end', CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END,
+            'last', CASE WHEN has_sequence_privilege(s.oid, 'select') THEN pg_sequence_last_value(s.oid) END)
+        FROM pg_sequence JOIN pg_class s ON s.oid = seqrelid
+        WHERE relpersistence <> 't' AND NOT (relpersistence = 'u' AND pg_is_in_recovery()) AND s.oid IN (
             SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass
                 AND refclassid = 'pg_class'::regclass AND refobjid = root AND refobjsubid = attnum
             UNION ALL
             SELECT refobjid FROM pg_attrdef d JOIN pg_depend ON classid = d.tableoid AND objid = d.oid
-            WHERE adrelid = root AND adnum = attnum)) AS sequences
+            WHERE adrelid = root AND adnum = attnum
+            UNION ALL
+            -- A domain over another has a copy of that one's default.
+            SELECT refobjid FROM pg_depend
+            WHERE classid = 'pg_type'::regclass AND objid = atttypid AND NOT atthasdef)) AS sequences
 FROM facts
 JOIN pg_attribute a ON attrelid = root AND a.attname = facts.attname
 JOIN bases ON type = atttypid

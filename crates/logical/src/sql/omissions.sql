@@ -1,6 +1,6 @@
 -- What the source has beyond one database's schema and rows.
 SELECT format('database %I', datname) AS what, 'one database is copied' AS why
-FROM pg_database WHERE NOT datistemplate AND datname NOT IN (current_database(), 'postgres')
+FROM pg_database WHERE NOT datistemplate AND datname <> current_database()
 UNION ALL
 SELECT format('%s of role %I', powers, rolname), 'no role gets more power than app has'
 FROM pg_roles, concat_ws(', ', CASE WHEN rolsuper THEN 'SUPERUSER' END,
@@ -16,3 +16,27 @@ FROM pg_extension
 UNION ALL
 SELECT format('the contents of %s', oid::regclass), 'it is unlogged, and the source is a standby'
 FROM pg_class WHERE relkind IN ('r', 'S') AND relpersistence = 'u' AND pg_is_in_recovery()
+UNION ALL
+SELECT format('index %s', indexrelid::regclass), 'it is invalid, or still being built'
+FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE NOT indisvalid AND relkind = 'i'
+UNION ALL
+SELECT format('the pending detach of %s', inhrelid::regclass), 'the copy has it detached'
+FROM pg_inherits WHERE inhdetachpending
+UNION ALL
+SELECT 'role admin', 'what it owns passes to app' FROM pg_roles WHERE rolname = 'admin'
+UNION ALL
+SELECT format('the exemption of %I''s views and functions from policy %I on %s', rolname, polname, polrelid::regclass),
+    'only BYPASSRLS lifts a restrictive policy'
+FROM pg_policy JOIN pg_class c ON c.oid = polrelid, pg_roles r
+WHERE NOT polpermissive AND relrowsecurity AND (rolsuper OR rolbypassrls)
+    AND (relforcerowsecurity OR relowner <> r.oid AND (NOT rolsuper OR relowner = to_regrole('app')
+        OR relowner IN (SELECT oid FROM pg_roles WHERE rolsuper)))
+    AND r.oid IN (
+        SELECT relowner FROM pg_class WHERE relhasrules AND oid >= 16384
+        UNION SELECT proowner FROM pg_proc WHERE prosecdef)
+UNION ALL
+SELECT DISTINCT format('the exemption of view %s from forced row security', v.oid::regclass),
+    format('it does not hold for members of %I, such as an app that the source lacks', rolname)
+FROM pg_class v JOIN pg_roles r ON r.oid = v.relowner JOIN pg_rewrite w ON ev_class = v.oid
+JOIN pg_depend ON (classid, objid) = (w.tableoid, w.oid) JOIN pg_class c ON (c.tableoid, c.oid) = (refclassid, refobjid)
+WHERE v.relkind = 'v' AND (rolsuper OR rolbypassrls) AND c.relrowsecurity AND c.relforcerowsecurity

@@ -41,6 +41,8 @@ use crate::page::PAGE_BYTES;
 
 /// Owns [`APP_DATABASE`], and may create databases and roles.
 pub const APP_ROLE: &str = "app";
+/// SQL that lets the objects of former superusers reach what they did.
+pub const FORMER_SUPERUSERS: &str = include_str!("sql/former_superusers.sql");
 pub const ADMIN_ROLE: &str = "admin";
 pub const APP_DATABASE: &str = "app";
 

@@ -9,7 +9,7 @@ use silt_api::{
     Tenant, UndeleteBranch,
 };
 use silt_base::{Context, Error, PostgresVersion, Result, TenantId};
-use silt_logical::{Masking, MaskingKey, Plan, Rules, Server, Snapshot};
+use silt_logical::{Masking, MaskingKey, Plan, Rules, Server, Snapshot, Target};
 
 use super::staging::on_empty_branch;
 use crate::interruption::StopRequests;
@@ -106,8 +106,8 @@ impl Options {
         mut plan: Plan,
         stop: &mut StopRequests,
     ) -> Result<()> {
-        on_empty_branch(client, tenant, stop, async |_, target| plan.rehearse(target).await)
-            .await?;
+        let mut rehearse = async |_: &str, target: &Target| plan.rehearse(target).await;
+        while !on_empty_branch(client, tenant, stop, &mut rehearse).await? {}
         let (fatal, others): (Vec<_>, Vec<_>) =
             plan.omissions().iter().partition(|it| it.is_essential && !self.partial);
         others.iter().for_each(|omission| eprintln!("Leaving out {omission}"));

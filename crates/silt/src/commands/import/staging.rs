@@ -12,12 +12,12 @@ use crate::interruption::StopRequests;
 const TIME_TO_LIVE: Duration = Duration::from_secs(3600);
 
 /// Gives `work` the name and the URLs of a new, empty branch, and then purges that if it is left.
-pub async fn on_empty_branch(
+pub async fn on_empty_branch<T>(
     client: &Client,
     tenant: &str,
     stop: &mut StopRequests,
-    work: impl AsyncFnOnce(&str, &Target) -> Result<()>,
-) -> Result<()> {
+    work: impl AsyncFnOnce(&str, &Target) -> Result<T>,
+) -> Result<T> {
     let name = &format!("import-{:08x}", rand::random::<u32>());
     let ttl_seconds = Some(TIME_TO_LIVE.as_secs());
     let work = async {

@@ -127,7 +127,7 @@ async fn a_branch_moves_to_a_newer_version_over_tls_with_its_locale() {
 
 /// Runs `before` on the source just before a copy reads `live.small`, and `during` while it stores
 /// what it has read. Returns why the copy failed.
-async fn failure_after(before: &str, during: &str) -> String {
+pub async fn failure_after(before: &str, during: &str) -> String {
     // With one session, `small` is read after `large`. The load of each waits for a role of its name.
     let schema = "create function waits(name) returns bool language plpgsql as $$ begin
             while session_user = 'app' and not exists (select from pg_roles where rolname = $1)
@@ -137,6 +137,7 @@ async fn failure_after(before: &str, during: &str) -> String {
         create schema live; create table live.small (id int check (waits('small')));
         insert into live.small values (1);
         create schema next; create table next.small as select 2 as id limit 0;
+        create type level as enum ('high', 'low');
         analyze; insert into next.small values (2)";
     let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
     let meanwhile = async {

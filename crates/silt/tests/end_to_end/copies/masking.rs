@@ -25,7 +25,7 @@ const SCHEMA: &str = "
     select lo_from_bytea(0, 'hunter');
     analyze";
 
-async fn import(cluster: &Cluster, source: &Hosted, rules: &str, options: &str) -> Outcome {
+pub async fn import(cluster: &Cluster, source: &Hosted, rules: &str, options: &str) -> Outcome {
     let file = source.server.root().join("rules.toml");
     std::fs::write(&file, rules).unwrap();
     let line = source.import(&format!("--masking {} {options}", file.display()));

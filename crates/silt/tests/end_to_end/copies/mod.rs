@@ -1,8 +1,11 @@
 //! Imports over SQL, from a server that gives us no more than a hosted one would.
 
+mod answers;
 mod contents;
+mod differences;
 mod first_import;
 mod masking;
+mod parts;
 mod poolers;
 mod refreshing;
 
@@ -18,10 +21,14 @@ struct Hosted {
 
 impl Hosted {
     async fn with(schema: &str) -> Self {
+        Self::start("UTF8", &[], schema).await
+    }
+
+    async fn start(encoding: &str, settings: &[&str], schema: &str) -> Self {
         let mut server = Stock::new().unwrap();
         let mut initdb = Command::from(server.command("initdb"));
-        run(initdb.args(["-N", "-Upostgres", "-EUTF8", "--locale=C"])).await.success();
-        server.start(&["fsync=off"]).unwrap();
+        run(initdb.args(["-N", "-Upostgres", "-E", encoding, "--locale=C"])).await.success();
+        server.start(&[&["fsync=off"], settings].concat()).unwrap();
         let superuser = Session::connect(&url(&server, "postgres")).await;
         superuser.execute("create role reader login in role pg_read_all_data").await;
         superuser.execute(schema).await;

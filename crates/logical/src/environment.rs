@@ -1,0 +1,99 @@
+//! The settings under which the source computes values.
+
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+use serde::Deserialize;
+use silt_base::Result;
+use silt_postgres::image::APP_DATABASE;
+
+use crate::connection::Session;
+use crate::plan::Omission;
+use crate::step::{Phase, Step};
+
+/// Rows and definitions are written for the reader's values of these, and others would misread them.
+const READ_CONSTANTS: [&str; 3] = ["array_nulls", "lc_monetary", "xmloption"];
+/// The reading role's own settings, which hide the server's.
+const OF_READER: [&str; 3] = ["user", "database user", "client"];
+
+#[derive(Deserialize)]
+struct Setting {
+    name: String,
+    value: String,
+    /// The catalog has it, for every role.
+    is_stored: bool,
+    is_of_server: bool,
+}
+
+/// What a role with no settings of its own gets in the source's database.
+pub struct Environment {
+    settings: Vec<Setting>,
+    hidden: Vec<Setting>,
+}
+
+impl Environment {
+    /// `source` must be in a transaction, and have no other statement under way.
+    pub async fn of(source: &Session) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Origin {
+            name: String,
+            source: String,
+        }
+        source.run("SAVEPOINT reader; RESET ALL").await?;
+        let origins: Vec<Origin> =
+            source.rows("SELECT name, source FROM pg_catalog.pg_settings").await?;
+        source.run("ROLLBACK TO reader; RELEASE reader").await?;
+        let is_of_reader = |name: &str| {
+            let origin = origins.iter().find(|it| it.name.eq_ignore_ascii_case(name));
+            origin.is_some_and(|it| OF_READER.contains(&&*it.source))
+        };
+        let mut settings: Vec<Setting> =
+            source.rows(include_str!("sql/effective_settings.sql")).await?;
+        let hidden = settings.extract_if(.., |it| !it.is_stored && is_of_reader(&it.name));
+        Ok(Self { hidden: hidden.collect(), settings })
+    }
+
+    pub fn omissions(&self) -> impl Iterator<Item = Omission> {
+        let why = "the reading role or its URL has a value of its own, which hides it";
+        self.hidden.iter().map(|it| Omission::new(&format!("the server's {}", it.name), why))
+    }
+
+    /// Gives the branch's database what the source has from its server, where the branch's differs.
+    pub fn steps(&self) -> impl Iterator<Item = Step> {
+        self.settings.iter().filter(|it| it.is_of_server).map(|setting| {
+            let [name, value] = [&setting.name, &setting.value].map(|it| escape_literal(it));
+            let block = format!(
+                "BEGIN IF {value} IS DISTINCT FROM
+                    (SELECT reset_val FROM pg_settings WHERE lower(name) = {name})
+                THEN PERFORM set_config({name}, {value}, true);
+                    ALTER DATABASE {APP_DATABASE} SET {} FROM CURRENT;
+                END IF; END",
+                escape_identifier(&setting.name)
+            );
+            let what = format!("the server's {}", setting.name);
+            let step = Step::new(Phase::Settings, what, format!("DO {}", escape_literal(&block)));
+            // A host has few locales, and only a superuser can store a setting that it does not know.
+            Step { is_essential: !setting.name.starts_with("lc_") && !name.contains('.'), ..step }
+        })
+    }
+
+    /// Puts the rest of a transaction under these settings.
+    pub fn for_queries(&self) -> String {
+        enter(self.settings.iter()) + "SET LOCAL row_security = on;"
+    }
+
+    /// Like [`Self::for_queries`], for statements that also read the source's text.
+    pub fn for_loading(&self) -> String {
+        enter(self.settings.iter().filter(|it| !READ_CONSTANTS.contains(&&*it.name)))
+    }
+}
+
+/// A value that the branch refuses is passed over here, and named by the step that would store it.
+fn enter<'a>(settings: impl Iterator<Item = &'a Setting>) -> String {
+    let attempts = String::from_iter(settings.map(|setting| {
+        let [name, value] = [&setting.name, &setting.value].map(|it| escape_literal(it));
+        format!(
+            "BEGIN PERFORM pg_catalog.set_config({name}, {value}, true);
+            EXCEPTION WHEN data_exception OR syntax_error_or_access_rule_violation THEN END;"
+        )
+    }));
+    format!("DO {};\n", escape_literal(&format!("BEGIN {attempts} END")))
+}

@@ -1,0 +1,20 @@
+-- The settings that change values, as the database has them, or else as this session began with them.
+WITH stored AS (
+    SELECT lower(name) AS name, substr(setting, length(name) + 2) AS value, setdatabase
+    FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) name
+    WHERE setrole = 0 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+),
+of_database AS (SELECT DISTINCT ON (name) * FROM stored ORDER BY name, setdatabase DESC),
+of_session AS (
+    SELECT lower(name) AS name, reset_val AS value
+    FROM pg_settings WHERE lower(name) IN ('array_nulls', 'backslash_quote', 'bytea_output', 'datestyle',
+        'default_text_search_config', 'default_transaction_isolation', 'extra_float_digits',
+        'gin_fuzzy_search_limit', 'intervalstyle', 'lc_monetary', 'lc_numeric', 'lc_time',
+        'quote_all_identifiers', 'search_path', 'standard_conforming_strings', 'timezone',
+        'timezone_abbreviations', 'transform_null_equals', 'xmlbinary', 'xmloption')
+)
+SELECT name, coalesce(of_database.value, of_session.value) AS value, setdatabase IS NOT NULL AS is_stored,
+    coalesce(setdatabase, 0) = 0 AS is_of_server
+FROM of_session FULL JOIN of_database USING (name)
+WHERE of_session.value IS NOT NULL OR name LIKE '%.%'
+ORDER BY name
