@@ -45,6 +45,27 @@ async fn a_first_write_gets_past_a_member_that_cannot_be_reached() {
     put(&connect(endpoints).await.unwrap(), "key", "value").await;
 }
 
+#[tokio::test]
+async fn catalogs_in_nested_namespaces_see_only_their_own_rows() {
+    let etcd = Etcd::start();
+    let mut catalogs = Vec::new();
+    for namespace in ["prod", "prod2", "prodb/"] {
+        let endpoints = vec![etcd.url().to_owned()];
+        let options = EtcdOptions { endpoints, namespace: namespace.into(), tls: None };
+        let catalog = Catalog::etcd(options).await.unwrap();
+        until("etcd serves", async || catalog.get("ready").await.is_ok()).await;
+        join_all(["a", "b/z", "c"].map(|key| put(&catalog, key, namespace))).await;
+        catalogs.push(catalog);
+    }
+    for catalog in catalogs {
+        assert_eq!(keys(&catalog, "", "", 2).await, ["a", "b/z"]);
+        assert_eq!(keys(&catalog, "b/", "", 1).await, ["b/z"]);
+        let (sender, mut pages) = tokio::sync::mpsc::channel(10);
+        catalog.snapshot(sender).await.unwrap();
+        assert!(pages.recv().await.unwrap().iter().map(|it| &it.key).eq(["a", "b/z", "c"]));
+    }
+}
+
 async fn put(catalog: &Catalog, key: &str, value: &str) {
     let transaction = catalog.begin();
     transaction.put(key.into(), value.into());

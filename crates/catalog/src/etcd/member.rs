@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use silt_base::waits::{self, On};
 use silt_base::{Error, Result};
 
-use super::seal::unseal;
-use crate::Entry;
+use super::seal::{is_of_a_neighbour, unseal};
+use crate::{Entry, SNAPSHOT_PAGE};
 
 /// Longer than etcd takes to elect a leader.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -26,6 +26,8 @@ pub type EtcdRevision = i64;
 pub struct Query {
     pub key: Vec<u8>,
     pub options: GetOptions,
+    /// That of `options`.
+    pub limit: usize,
     /// The moment to read at, or `None` for the present.
     pub at: Option<EtcdRevision>,
 }
@@ -66,7 +68,7 @@ impl Member {
     pub async fn read_own_copy(&self, query: &Query) -> Result<Vec<Entry>> {
         let options = query.options.clone().with_serializable();
         let reply = patiently(self.client.clone().get(query.key.clone(), Some(options))).await?;
-        reply.kvs().iter().map(|pair| self.entry(pair)).collect()
+        self.entries(&reply)
     }
 
     /// The entries, and how far this member has come.
@@ -79,14 +81,26 @@ impl Member {
             Some(_) => options.clone().with_serializable(),
             None => options.clone(),
         };
-        let reply = match get(first).await {
+        let mut reply = match get(first).await {
             Ok(reply) => reply,
             Err(_) => get(options).await?,
         };
         *self.answered_at.lock() = Some(Instant::now());
         self.term.store(reply.header().map_or(0, ResponseHeader::raft_term), Ordering::Relaxed);
-        let entries = reply.kvs().iter().map(|pair| self.entry(pair)).collect::<Result<_>>()?;
-        Ok((entries, revision_in(reply.header())?))
+        let (mut entries, reached) = (self.entries(&reply)?, revision_in(reply.header())?);
+        // A neighbour's rows count towards etcd's limit.
+        while let Some(last) = reply.kvs().last()
+            && reply.more()
+            && entries.len() < query.limit
+        {
+            let rest = query.options.clone().with_limit(SNAPSHOT_PAGE as i64).with_serializable();
+            let rest = rest.with_revision(query.at.unwrap_or(reached));
+            reply =
+                patiently(self.client.clone().get([last.key(), &[0]].concat(), Some(rest))).await?;
+            entries.extend(self.entries(&reply)?);
+        }
+        entries.truncate(query.limit);
+        Ok((entries, reached))
     }
 
     /// etcd fails every read that is waiting when it learns of a new leader.
@@ -115,11 +129,16 @@ impl Member {
         tracing::error!(%evidence, member, "a member of etcd is damaged, and should be replaced");
     }
 
-    fn entry(&self, pair: &KeyValue) -> Result<Entry> {
+    fn entries(&self, reply: &GetResponse) -> Result<Vec<Entry>> {
+        reply.kvs().iter().filter_map(|pair| self.entry(pair)).collect()
+    }
+
+    fn entry(&self, pair: &KeyValue) -> Option<Result<Entry>> {
         let key = pair.key().get(self.namespace_bytes..).unwrap_or_default();
-        unseal(key, pair.value())
-            .inspect_err(|error| self.report_damage(error))
-            .map_err(unavailable)
+        match unseal(key, pair.value()) {
+            Err(_) if is_of_a_neighbour(pair.key(), self.namespace_bytes, pair.value()) => None,
+            own => Some(own.inspect_err(|error| self.report_damage(error)).map_err(unavailable)),
+        }
     }
 }
 

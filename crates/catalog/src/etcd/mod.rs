@@ -129,8 +129,8 @@ impl Etcd {
 
     fn range_query(&self, start: &[u8], end: &[u8], limit: usize) -> Query {
         let [key, end] = [start, end].map(|key| [self.namespace.as_bytes(), key].concat());
-        let limit = i64::try_from(limit).unwrap_or(i64::MAX);
-        Query { key, options: GetOptions::new().with_range(end).with_limit(limit), at: None }
+        let options = GetOptions::new().with_limit(limit.try_into().unwrap_or(i64::MAX));
+        Query { key, options: options.with_range(end), limit, at: None }
     }
 
     pub async fn commit(&self, commit: Commit) -> Result<bool> {
@@ -162,7 +162,7 @@ impl Etcd {
     }
 
     fn query(&self, key: &str) -> Query {
-        Query { key: self.stored_key(key), options: GetOptions::new(), at: None }
+        Query { key: self.stored_key(key), options: GetOptions::new(), limit: 1, at: None }
     }
 
     fn stored_key(&self, key: &str) -> Vec<u8> {

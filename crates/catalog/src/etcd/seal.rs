@@ -30,6 +30,12 @@ pub fn unseal(key: &[u8], sealed: &[u8]) -> Result<Entry> {
     })
 }
 
+/// Whether `sealed` is an intact row of a catalog with another namespace, whose keys lie among ours.
+pub fn is_of_a_neighbour(stored_key: &[u8], namespace_bytes: usize, sealed: &[u8]) -> bool {
+    let mut others = (0..stored_key.len()).filter(|length| *length != namespace_bytes);
+    others.any(|length| unseal(&stored_key[length..], sealed).is_ok())
+}
+
 fn checksum_with(key: &str, body: &[u8]) -> [u8; 4] {
     checksum(&[key.as_bytes(), body].concat()).to_le_bytes()
 }
