@@ -13,7 +13,6 @@ of 0.2's rescues, a migration copies it from the first object once the upgrade i
 
 **Other ways.** A marker object could be lost with the rest of the folder. Failing the whole lookup as damaged would refuse times that are known.
 
-**Cost.** One field in each timeline's row. Commit records still date a rescued timeline that has no dates at all, as when no acceptor was
-left. The migration passes over a timeline that has stored none yet.
+**Cost.** One field in each timeline's row. The migration passes over a timeline that has stored none yet.
 
 **Test.** `a_time_whose_dates_are_lost_does_not_go_by_the_host_s_clock`.

@@ -13,3 +13,6 @@ commit position, the tail is used only if it [agrees with theirs](rescue-misjudg
 
 **Cost.** Commits that were never acknowledged may appear. A controller that dies in mid-rescue may leave a copy of the tail
 on three acceptors.
+
+**That they appear is no bug.** Their clients got no answer, or SQLSTATE 08007, so their outcome was open. Stock Postgres too keeps a commit whose record
+was flushed just before a crash. The survivor cannot tell them from acknowledged ones, so dropping them would drop those too.

@@ -86,6 +86,11 @@ impl BreakableDisk {
         self.0.lock().fail_next_sync = true;
     }
 
+    /// Nothing is read or written until the result is dropped.
+    pub fn stall(&self) -> impl Drop {
+        self.0.lock()
+    }
+
     /// Whether the disk is only as large as what it now holds.
     pub fn set_full(&self, full: bool) {
         self.0.lock().capacity = if full { self.bytes_used() as usize } else { usize::MAX };

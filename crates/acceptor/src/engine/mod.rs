@@ -8,6 +8,7 @@ mod queue;
 mod tests;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -19,7 +20,7 @@ use parking_lot::{Condvar, Mutex};
 pub use queue::LIGHT_BYTES_MAX;
 use queue::{JOB_BYTES, Queue};
 use silt_base::{Error, ErrorKind, Result, TenantId, TimelineId};
-use silt_consensus::dates::Stamp;
+use silt_consensus::dates::{SYNC_TOLERANCE, Stamp};
 use silt_wire::health::{Check, Health};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::spawn_blocking;
@@ -57,6 +58,8 @@ pub struct Engine {
     has_work: Condvar,
     failure: OnceLock<Error>,
     slow_reads: Semaphore,
+    /// How many corrections of stamps are queued.
+    restamping: Arc<AtomicUsize>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -107,6 +110,7 @@ impl Engine {
             has_work,
             failure,
             slow_reads,
+            restamping: Arc::default(),
             threads,
         });
         engine.spawn("committer", Self::commit_until_halted)?;
@@ -161,6 +165,14 @@ impl Engine {
     pub async fn read(&self, reading: Reading) -> Result<Bytes> {
         let result = self.read_with(reading, Reading::read).await;
         result.inspect_err(|_| self.damage_seen.notify_one()).map_err(Error::unavailable)
+    }
+
+    /// Returns once the stamps of the log that `id` holds now are final.
+    pub async fn settle_stamps(&self, id: LogId) {
+        if self.restamping.load(Ordering::SeqCst) > 0 {
+            // Any answer will do, since a timeline's tasks keep their order.
+            self.perform(vec![(id, Task::Probe)]).await.ok();
+        }
     }
 
     pub async fn read_stamps(&self, reading: Reading) -> Result<Vec<Stamp>> {
@@ -281,12 +293,23 @@ impl Engine {
         if self.halted.is_cancelled() {
             return Ok(());
         }
+        if now.elapsed() > SYNC_TOLERANCE {
+            self.restamp(committer.restamp_last_batch(now)?);
+        }
         waiting.into_iter().zip(answers).for_each(|(done, answer)| done(answer));
         self.progress.notify_one();
         if self.queue.lock().is_empty() {
             committer.rest()?;
         }
         Ok(())
+    }
+
+    fn restamp(&self, tasks: Vec<(LogId, Task)>) {
+        for (id, task) in tasks {
+            let queued = self.restamping.clone();
+            queued.fetch_add(1, Ordering::SeqCst);
+            self.submit(id, task, move |_| _ = queued.fetch_sub(1, Ordering::SeqCst));
+        }
     }
 
     fn reclaim_until_halted(&self, mut reclaimer: Reclaimer) -> Result<()> {

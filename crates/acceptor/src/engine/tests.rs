@@ -1,7 +1,10 @@
 //! The threads, on a disk that fails.
 
+use std::time::SystemTime;
+
 use silt_base::{Generation, Lsn, Membership, Term};
-use silt_consensus::{Action, DiskWatermark, Intent, Request};
+use silt_consensus::dates::{Arrival, WallTime};
+use silt_consensus::{Action, DiskWatermark, Intent, Request, TermHistory};
 use silt_wire::security::ClusterSecrets;
 use silt_wire::{Node, NodeOptions, Role};
 
@@ -175,4 +178,34 @@ async fn a_late_peer_exposes_a_disk_whose_restore_no_clock_showed() {
     }
     engine.stop().unwrap();
     assert!(engine.store.is_exposed_by(lost), "the disk passes for current");
+}
+
+#[tokio::test]
+async fn wal_that_waited_for_the_disk_is_stamped_when_it_was_saved() {
+    let (disk, engine) = start();
+    let (id, to) = (LogId { tenant: TenantId(1), timeline: TimelineId(1) }, engine.store.member());
+    let members = Membership { generation: Generation(1), members: vec![to], successors: None };
+    let (term, start, wal) = (Term(1), Lsn(1000), Bytes::from_iter(0..100));
+    let task = |action| Task::Request(Request::lone(to, start, members.clone().into(), action));
+    let history = TermHistory::default().continued(term, start, start);
+    let election =
+        [Action::Vote { term, intent: Intent::Write }, Action::Adopt { history, sealed: false }];
+    engine.perform(election.map(|it| (id, task(it))).into()).await.unwrap();
+
+    let (stall, (done, answered)) = (disk.stall(), oneshot::channel());
+    let append = task(Action::Append { term, start, bytes: wal.clone(), commit: start });
+    engine.submit(id, append, |_| _ = done.send(SystemTime::now()));
+    thread::sleep(5 * SYNC_TOLERANCE);
+    let stalled_until = WallTime::from(SystemTime::now());
+    drop(stall);
+    let saving = stalled_until..=answered.await.unwrap().into();
+
+    engine.settle_stamps(id).await;
+    let (_, reading) = engine.store.locate(id, 100, Instant::now(), |it| start..it.end).unwrap();
+    let [Stamp { arrival: Arrival::At { time, .. }, .. }] = reading.stamps()[..] else {
+        panic!("{:?}", reading.stamps())
+    };
+    assert!(saving.contains(&time), "{time:?} is not within {saving:?}");
+    assert_eq!(reading.read().unwrap(), wal);
+    engine.stop().unwrap();
 }

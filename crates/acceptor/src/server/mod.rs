@@ -208,6 +208,7 @@ impl log::Service for Calls {
         caller.require(&[Role::Acceptor, Role::Controller])?;
         let (engine, id) =
             (running_as(&self.server.trusted, member).await?, LogId { tenant, timeline });
+        engine.settle_stamps(id).await;
         let held = |status: &silt_consensus::Status| {
             wal.start.max(status.trimmed)..wal.end.min(status.end)
         };

@@ -90,9 +90,10 @@ struct Staged {
 }
 
 pub struct Committer {
-    store: Arc<Store>,
+    pub(super) store: Arc<Store>,
     journal: Journal,
-    batch: Batch,
+    pub(super) batch: Batch,
+    pub(super) batch_start: Address,
     /// Whether the batch holds more than hints.
     needs_sync: bool,
     drafts: HashMap<LogId, Draft>,
@@ -116,6 +117,7 @@ impl Committer {
         let (batch, drafts, new_marks, unsaved, jumped_after) = Default::default();
         let mut committer = Self {
             store,
+            batch_start: journal.end().address,
             journal,
             batch,
             needs_sync: true,
@@ -332,23 +334,23 @@ impl Committer {
     }
 
     fn write_and_publish(&mut self, priority: Priority, now: Instant) -> Result<()> {
-        let mut start = self.journal.end().address;
+        self.batch_start = self.journal.end().address;
         if self.needs_sync {
             let began = Instant::now();
-            start = self.journal.append(&mut self.batch, priority)?;
+            self.batch_start = self.journal.append(&mut self.batch, priority)?;
             METRICS.sync_seconds.observe(began.elapsed().as_secs_f64());
             METRICS.journal_bytes.inc_by(self.batch.size() as u64);
         }
         // The batch is durable, so failing to show it is no longer a failure without effect.
-        self.publish(start, now).map_err(|error| match error.kind() {
+        self.publish(now).map_err(|error| match error.kind() {
             ErrorKind::Busy => Error::internal(error),
             _ => error,
         })
     }
 
-    fn publish(&mut self, start: Address, now: Instant) -> Result<()> {
+    fn publish(&mut self, now: Instant) -> Result<()> {
         let mut tables = self.store.tables.lock();
-        for entry in self.batch.entries(start) {
+        for entry in self.batch.entries(self.batch_start) {
             let (span, bytes) = entry?;
             let entry = Entry::decode(bytes)?;
             if let (false, Entry::Record { id, .. }) = (self.needs_sync, &entry) {

@@ -19,6 +19,7 @@ mod index;
 mod reading;
 mod reclaimer;
 mod recovery;
+mod restamping;
 mod room;
 mod tables;
 #[cfg(test)]

@@ -28,7 +28,7 @@ async fn a_survivor_dates_its_wal_without_a_long_wait_for_machines_that_are_off(
     group.client.dialer().directory().learn((0..3).map(entry));
 
     let (end, objects) = (timeline.end(), group.objects());
-    let survivors = Witnesses::Survivors { agreed_through: end };
+    let survivors = Witnesses::Survivors { agreed_through: end, is_stamped: true };
     let dates = timeline.log.dates(Ok(end), survivors, &objects, |_| true);
     let dates = tokio::time::timeout(Duration::from_secs(2), dates).await.unwrap().unwrap();
     assert_eq!(dates.list.last().map(|last| last.wal.end), Some(end));

@@ -14,8 +14,9 @@ use crate::Status;
 
 /// Acceptors' clocks that differ by no more than this count as the same.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_millis(10);
-/// Stamps of confirmed clocks that are further apart are not put down to a busy disk. One machine may
-/// have been frozen with its clocks since they were confirmed.
+/// A stamp is made at most this long before its WAL is on the disk.
+pub const SYNC_TOLERANCE: Duration = Duration::from_millis(100);
+/// Two stamps that are further apart are not put down to a busy disk.
 const DELAY_MAX: Duration = Duration::from_millis(250);
 
 /// Microseconds since 1970.
@@ -70,7 +71,7 @@ pub struct StampReport {
     pub now: WallTime,
 }
 
-/// `wal` was saved at some time from `earliest` to `latest`. They are equal unless clocks disagreed.
+/// `wal` was saved at some time from `earliest` to `latest`. They are equal unless stamps disagreed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Date {
     pub wal: Range<Lsn>,
@@ -81,6 +82,17 @@ pub struct Date {
 impl Date {
     pub fn unknown(wal: Range<Lsn>) -> Self {
         Self { wal, earliest: WallTime::MIN, latest: WallTime::MAX }
+    }
+
+    /// Whether the doubt is no wider than a busy disk makes it. The date is then `earliest`, unless
+    /// that clock was behind.
+    pub fn is_narrow(&self) -> bool {
+        self.latest.since(self.earliest) <= DELAY_MAX
+    }
+
+    /// Whether it rests on stamps that may all be those of laggards.
+    pub fn is_only_upper_bound(&self) -> bool {
+        self.earliest == WallTime::MIN && self.latest < WallTime::MAX
     }
 }
 
@@ -122,7 +134,7 @@ pub fn from_stamps(
                 arrivals.push(arrival);
             }
         }
-        let [earliest, latest] = bounds(members, &arrivals, now);
+        let [earliest, latest] = bounds(members, reports.len(), &arrivals, now);
         match dates.last_mut().filter(|it| [it.earliest, it.latest] == [earliest, latest]) {
             Some(same) => same.wal.end = end,
             None => dates.push(Date { wal: from..end, earliest, latest }),
@@ -132,8 +144,9 @@ pub fn from_stamps(
     (dates, from)
 }
 
-/// The earliest and the latest time at which WAL with these arrivals may have been saved.
-fn bounds(members: usize, arrivals: &[Arrival], now: WallTime) -> [WallTime; 2] {
+/// The earliest and the latest time at which WAL with these arrivals may have been saved. Of its
+/// `members`, `heard` have answered.
+fn bounds(members: usize, heard: usize, arrivals: &[Arrival], now: WallTime) -> [WallTime; 2] {
     let times = |needs_confirmation: bool| {
         let mut times = Vec::from_iter(arrivals.iter().filter_map(|arrival| match *arrival {
             Arrival::At { time, is_confirmed } if is_confirmed || !needs_confirmation => Some(time),
@@ -145,19 +158,23 @@ fn bounds(members: usize, arrivals: &[Arrival], now: WallTime) -> [WallTime; 2] 
     let (majority, confirmed, all) = (members / 2 + 1, times(true), times(false));
     // A fast clock would make a laggard's stamp the median, so it is left out if it can be.
     let has_doubtful = confirmed.len() < majority && all.len() >= majority;
-    let (times, tolerance) =
-        if has_doubtful { (all, CLOCK_TOLERANCE) } else { (confirmed, DELAY_MAX) };
+    let times = if has_doubtful { all } else { confirmed };
     let Some(&first) = times.first() else { return [WallTime::MIN, now] };
     let deciding = times[majority.min(times.len()) - 1];
+    let latest = deciding.min(now).max(first);
     if times.len() == members {
         [deciding; 2]
-    } else if deciding.since(first) <= tolerance {
+    } else if heard < majority {
+        [WallTime::MIN, latest]
+    } else if deciding.since(first) <= CLOCK_TOLERANCE {
         // The member without a stamp may have completed the majority before `deciding`.
         [first; 2]
-    } else {
+    } else if has_doubtful && heard < members {
         // A silent member and a fast clock may have been the majority, and `first` a laggard's.
-        let lag = if has_doubtful && arrivals.len() < members { DELAY_MAX } else { Duration::ZERO };
-        [WallTime(first.0.saturating_sub(lag.as_micros() as u64)), deciding.min(now).max(first)]
+        [WallTime::MIN, latest]
+    } else {
+        // Even a confirmed clock may have been frozen with its machine since.
+        [first, latest]
     }
 }
 

@@ -14,7 +14,7 @@ fn at(milliseconds: u64, is_confirmed: bool) -> Arrival {
 }
 
 fn bounds_of(arrivals: &[Arrival]) -> [u64; 2] {
-    bounds(3, arrivals, WallTime(1000 * NOW)).map(|time| time.0 / 1000)
+    bounds(3, arrivals.len(), arrivals, WallTime(1000 * NOW)).map(|time| time.0 / 1000)
 }
 
 /// Of a member that follows `history`, and has confirmed stamps of these ends and times.
@@ -54,14 +54,15 @@ fn one_wrong_clock_gives_no_wrong_date_whoever_lags_or_is_silent() {
             };
             let arrivals = Vec::from_iter((0..3).filter(|it| *it != silent).map(arrival));
             let [earliest, latest] = bounds_of(&arrivals);
-            // Only a laggard and a fast clock are heard, and they agree or the lag is a long stall.
+            // Only a laggard and a fast clock are heard, and they agree.
             let is_undetectable =
-                silent + wrong == 1 && error > 0 && (lag > 250 || (error - lag as i64).abs() < 10);
+                silent + wrong == 1 && error > 0 && (error - lag as i64).abs() < 10;
             assert!(
                 earliest <= ACKNOWLEDGED && SENT <= latest || is_undetectable,
                 "{arrivals:?} gave {earliest} to {latest}"
             );
-            assert!(earliest == latest || silent < 3 || lag > 250, "the third clock decides");
+            let is_decided = earliest >= SENT && latest - earliest <= lag;
+            assert!(is_decided || silent < 3, "the third clock decides");
         }
     }
 }
@@ -71,12 +72,20 @@ fn a_machine_that_was_frozen_since_its_clock_was_confirmed_gives_no_wrong_date()
     let (frozen, right) = (at(SENT - 9000, true), at(SENT + 1, true));
     assert_eq!(bounds_of(&[frozen, right, at(SENT + 900, true)]), [SENT + 1; 2]);
     assert_eq!(bounds_of(&[frozen, right]), [SENT - 9000, SENT + 1]);
+    assert_eq!(bounds_of(&[at(SENT - 200, true), right]), [SENT - 200, SENT + 1]);
+}
+
+#[test]
+fn a_lone_survivor_may_have_lagged() {
+    let late = at(SENT + 9000, true);
+    assert_eq!(bounds_of(&[late]), [0, SENT + 9000]);
+    assert_eq!(bounds_of(&[late, Arrival::Unknown]), [SENT + 9000; 2], "it was of the majority");
 }
 
 #[test]
 fn a_doubt_ends_no_later_than_the_stamps_are_read() {
     let arrivals = [at(SENT, false), at(SENT + MONTH, false), Arrival::Unknown];
-    assert_eq!([bounds_of(&arrivals), bounds_of(&arrivals[..2])], [[SENT, NOW], [SENT - 250, NOW]]);
+    assert_eq!([bounds_of(&arrivals), bounds_of(&arrivals[..2])], [[SENT, NOW], [0, NOW]]);
     assert_eq!(bounds_of(&[Arrival::Unknown, at(SENT + MONTH, false)]), [0, NOW]);
 }
 

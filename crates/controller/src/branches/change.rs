@@ -280,9 +280,9 @@ impl Branches {
                         let former =
                             Branch { id: BranchId::generate(), salt: rand::random(), ..former };
                         self.keep_or_drop(transaction, former, &mut old, end, purge_at).await?;
-                        branch.moment = now.latest();
                         let former = Eras::of(transaction, old.id).await?;
                         eras.drop_all_of(&branch, &former, new.start, now);
+                        branch.moment = now.latest();
                     }
                 }
                 eras.inherit(transaction, &new);

@@ -86,7 +86,7 @@ impl Clocks {
     }
 
     /// Returns the cluster's time, unless too few acceptors answer or another call has done the work.
-    async fn compare(&self) -> Result<Option<Timestamp>> {
+    pub async fn compare(&self) -> Result<Option<Timestamp>> {
         let asked = self.instant();
         let mut last_began = self.comparing.lock().await;
         if *last_began > asked {

@@ -1,7 +1,7 @@
 //! How much of a lineage's WAL was saved by a time, by the dates that acceptors gave it.
 
 use silt_api::Timestamp;
-use silt_base::{Error, Lsn, Result};
+use silt_base::{Error, ErrorKind, Lsn, Result};
 use silt_consensus::dates::{Date, WallTime};
 use silt_log_client::{Dates, Witnesses};
 use silt_postgres::legacy;
@@ -18,6 +18,34 @@ pub(super) struct Saved {
     pub most: Lsn,
     /// Whether the search came to WAL that has no dates. `least` is then only where that ends.
     pub is_undated: bool,
+}
+
+/// How the times in commit records may settle a doubt that the stamps leave.
+#[derive(Default)]
+struct Tiebreak {
+    /// The end of what was saved by the time if the earlier of two close stamps is right.
+    likely: Lsn,
+    /// Whether some WAL is in doubt only because its stamps may be late.
+    may_be_late: bool,
+}
+
+impl Tiebreak {
+    fn note(&mut self, dates: &[Date], time: WallTime) {
+        let unsure = dates.iter().rev().take_while(|date| date.latest > time);
+        for date in unsure.filter(|date| date.earliest <= time) {
+            self.may_be_late |= date.is_only_upper_bound();
+            if date.is_narrow() {
+                self.likely = self.likely.max(date.wal.end);
+            }
+        }
+    }
+}
+
+impl Timeline {
+    /// See [`Witnesses::Survivors`].
+    pub fn survivors(&self, agreed_through: Lsn) -> Witnesses {
+        Witnesses::Survivors { agreed_through, is_stamped: self.stamps_begin() == Some(self.start) }
+    }
 }
 
 impl History {
@@ -47,6 +75,7 @@ impl History {
         let (wall_time, mut end) = (WallTime(time.0), end);
         let mut most = end.clone().unwrap_or(Lsn::MAX);
         let (mut least, mut is_undated, mut unheard) = (most, true, None);
+        let mut tiebreak = Tiebreak::default();
         for holder in self.ancestry(timeline).await?.timelines() {
             if end.as_ref().is_ok_and(|end| *end <= holder.start) {
                 continue;
@@ -55,6 +84,7 @@ impl History {
             let Dates { list, failure } =
                 self.dates(holder, end, Witnesses::Majority, is_around).await?;
             unheard = failure.zip(list.last().map(|last| last.wal.start)).or(unheard);
+            tiebreak.note(&list, wall_time);
             if let Some(found) = search(&list, wall_time, &mut most) {
                 (least, is_undated) = (found, false);
                 break;
@@ -73,7 +103,37 @@ impl History {
             }
             most = from;
         }
-        Ok(Saved { least, most, is_undated })
+        let saved = Saved { least, most, is_undated };
+        match Box::pin(self.break_tie(timeline, time, saved, tiebreak)).await {
+            Err(error) if matches!(error.kind(), ErrorKind::NotKept | ErrorKind::Invalid) => {
+                Ok(saved)
+            }
+            settled => settled,
+        }
+    }
+
+    /// A commit is saved after the time that it bears. So the host's clock stands in for that of a
+    /// missing member, but only to bear out a stamp.
+    async fn break_tie(
+        &self,
+        timeline: &Timeline,
+        time: Timestamp,
+        mut saved: Saved,
+        Tiebreak { likely, may_be_late }: Tiebreak,
+    ) -> Result<Saved> {
+        if saved.least < likely
+            && likely <= saved.most
+            && !self.has_commit_after(timeline, time, likely).await?
+        {
+            saved = Saved { least: likely, is_undated: false, ..saved };
+        }
+        if may_be_late
+            && saved.least < saved.most
+            && self.undated_commit_by(timeline, time, saved.most).await? <= saved.least
+        {
+            saved.most = saved.least;
+        }
+        Ok(saved)
     }
 
     /// The end of the last commit in `saved`, if that is the same wherever it ends.
@@ -105,11 +165,11 @@ impl History {
     /// tell, as when their acceptors are lost, it is the last commit's own time, within their bounds.
     pub async fn time_of(&self, timeline: &Timeline, lsn: Lsn) -> Result<Timestamp> {
         let ancestry = self.ancestry_down_to(timeline, lsn).await?;
-        let witnesses = Witnesses::Survivors { agreed_through: lsn };
+        let witnesses = ancestry.last().survivors(lsn);
         let is_last = |date: &Date| date.wal.end >= lsn;
         let dates = self.dates(ancestry.last(), Ok(lsn), witnesses, is_last).await?;
         let (earliest, latest) = match dates.list.last() {
-            Some(date) if date.earliest == date.latest => return Ok(Timestamp(date.latest.0)),
+            Some(date) if date.is_narrow() => return Ok(Timestamp(date.earliest.0)),
             Some(date) => (date.earliest, date.latest),
             None => (WallTime::MIN, WallTime::MAX),
         };
@@ -126,18 +186,12 @@ impl History {
         needs_detail: impl Fn(&Date) -> bool,
     ) -> Result<Dates> {
         // The rescue has stored all dates that there are.
-        let is_rescued = self.rows.get(&WriteOff::at(timeline.id)).await?.is_some();
-        if is_rescued {
-            witnesses = Witnesses::Survivors { agreed_through: Lsn::ZERO };
+        if self.rows.get(&WriteOff::at(timeline.id)).await?.is_some() {
+            witnesses = timeline.survivors(Lsn::ZERO);
         }
         let (log, limit) = (self.log(timeline), end.clone().unwrap_or(Lsn::MAX));
         let mut dates = log.dates(end, witnesses, &self.search.objects, needs_detail).await?;
-        let dated_from = match dates.list.first() {
-            Some(first) => first.wal.start,
-            // No acceptor was left, so only its commit records date it.
-            None if is_rescued => return Ok(dates),
-            None => limit,
-        };
+        let dated_from = dates.list.first().map_or(limit, |first| first.wal.start);
         if let Some(stamped_from) = timeline.stamps_begin().filter(|from| *from < dated_from) {
             dates.list.insert(0, Date::unknown(stamped_from..dated_from));
         }
@@ -163,8 +217,8 @@ fn search(dates: &[Date], time: WallTime, most: &mut Lsn) -> Option<Lsn> {
 /// `latest` has every commit that may have been saved by `time`.
 pub(super) fn wrong_clock(time: Timestamp, latest: Lsn) -> Error {
     Error::invalid(format_args!(
-        "{time} is ambiguous, since a clock was wrong or the WAL's dates are lost; give an LSN, \
-         such as {latest}, which has all that may have been saved by then"
+        "{time} is ambiguous, since a clock was wrong, an acceptor lagged or the WAL's dates are \
+         lost; give an LSN, such as {latest}, which has all that may have been saved by then"
     ))
 }
 

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use silt_api::Timestamp;
 use silt_base::{Error, ErrorKind, Lsn, Result};
+use silt_consensus::dates::SYNC_TOLERANCE;
 use silt_wire::protocol::pages::Moment;
 
 use super::dates::{Saved, wrong_clock};
 use super::{History, Point};
 use crate::rows::{Branch, Era, Eras, PreviousHistory, Rows, Timeline, TimelineRef, Transaction};
 
-/// How far ahead of this controller's clock a caller's may run.
+/// How far ahead of the acceptors' clocks a caller's may run.
 const CLOCK_SLACK: Duration = Duration::from_secs(5);
 
 impl History {
@@ -22,9 +23,7 @@ impl History {
         timeline: &Timeline,
         time: Timestamp,
     ) -> Result<Point> {
-        if time > self.clocks.now().await?.latest() + CLOCK_SLACK {
-            return Err(Error::invalid(format_args!("{time} is in the future")));
-        }
+        Box::pin(self.until_past(time)).await?;
         let dated = |time| Box::pin(self.point_dated(transaction, timeline, time));
         let point = dated(time).await?;
         // Only now, so that the clocks are compared after every commit that was searched.
@@ -42,6 +41,23 @@ impl History {
             (_, Some(latest)) => Err(wrong_clock(time, latest.max(point.position))),
             (_, None) => Err(wrong_clock(time, self.log(timeline).head().await?)),
         }
+    }
+
+    /// Returns once all WAL that is stamped `time` or earlier has been saved.
+    async fn until_past(&self, time: Timestamp) -> Result<()> {
+        let settled = time + SYNC_TOLERANCE;
+        if settled <= self.clocks.now().await?.cluster {
+            return Ok(());
+        }
+        self.clocks.compare().await?;
+        let now = self.clocks.now().await?.cluster;
+        if time > now + CLOCK_SLACK {
+            return Err(Error::invalid(format_args!(
+                "{time} is in the future: by the acceptors' clocks it is {now}"
+            )));
+        }
+        tokio::time::sleep(settled.since(now)).await;
+        Ok(())
     }
 
     /// The point that `time` means if the cluster's time has not gone back.

@@ -38,7 +38,7 @@ pub struct Branch {
     pub timeline: TimelineId,
     pub parent: Option<(BranchId, String)>,
     pub forked_at: Lsn,
-    /// The time of the parent that it shows. Only for people.
+    /// The time of the parent that it shows.
     pub moment: Timestamp,
     pub created_at: Timestamp,
     pub expires_at: Option<Timestamp>,

@@ -143,16 +143,22 @@ impl Eras {
         }
     }
 
-    /// Ends the era of a `branch` that is reset to `start`. That drops all since it was made, and
-    /// whatever its `former` eras and margins refused around that stretch.
+    /// Ends the era of a `branch` that is reset to `start`. That drops all since it left its parent,
+    /// and whatever its `former` eras and margins refused around that stretch.
     pub fn drop_all_of(&mut self, branch: &Branch, former: &Self, start: Lsn, now: Now) {
-        let began = branch.created_at + branch.dated_early_by;
+        // The keeper of a restore is younger than its history.
+        let began = match branch.moment < branch.created_at {
+            true => branch.moment,
+            false => branch.created_at + branch.dated_early_by,
+        };
+        let is_own_reset =
+            |era: &Era| era.since.is_some() && self.eras.iter().all(|it| it.until != era.until);
         let mut dropped = began..now.cluster;
-        for era in former.eras.iter().filter(|era| era.until > began) {
+        for era in former.eras.iter().filter(|era| era.until > began || is_own_reset(era)) {
             dropped = joined(&dropped, &(era.since.unwrap_or(began)..era.until));
         }
         let mut times = joined(&dropped, &(branch.created_at..now.own));
-        for margin in former.margins.iter().filter(|margin| margin.times.end >= began) {
+        for margin in former.margins.iter().filter(|margin| margin.times.end >= dropped.start) {
             times = joined(&times, &margin.times);
         }
         if times != dropped {

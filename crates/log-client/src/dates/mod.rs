@@ -30,6 +30,8 @@ pub enum Witnesses {
     /// WAL up to `agreed_through`, and as far as they say so.
     Survivors {
         agreed_through: Lsn,
+        /// Whether all of the timeline's WAL is known to have had stamps.
+        is_stamped: bool,
     },
 }
 
@@ -197,14 +199,14 @@ impl Log {
                     )))
                 }
                 Witnesses::Majority => Ok(dates::from_stamps(members, &reports, wal, Lsn::MAX)),
-                Witnesses::Survivors { .. } if reports.is_empty() => {
+                Witnesses::Survivors { is_stamped, .. } if reports.is_empty() => {
                     let (end, latest) = (wal.end, WallTime::from(SystemTime::now()));
                     // With nothing stored either, the WAL may be from a release that made no stamps.
-                    let is_stamped = wal.start > self.start;
+                    let is_stamped = is_stamped || wal.start > self.start;
                     let lost = is_stamped.then(|| Date { latest, ..Date::unknown(wal) });
                     Ok((lost.into_iter().collect(), end))
                 }
-                Witnesses::Survivors { agreed_through } => {
+                Witnesses::Survivors { agreed_through, .. } => {
                     Ok(dates::from_stamps(members, &reports, wal, agreed_through))
                 }
             };

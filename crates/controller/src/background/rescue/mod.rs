@@ -28,7 +28,7 @@ use silt_base::{
 };
 use silt_consensus::reconfiguration::is_running;
 use silt_layers::{TimelineName, is_stored_beyond};
-use silt_log_client::{Log, Witnesses, WriterOptions, archive};
+use silt_log_client::{Log, WriterOptions, archive};
 use silt_objects::Objects;
 use silt_wire::protocol::pages;
 
@@ -369,10 +369,10 @@ impl Rescuer {
             Some(heir) if !heir.is_aside => heir.end,
             _ => survey.proven.map_or(Lsn::ZERO, |(end, _)| end),
         };
-        let survivors = Witnesses::Survivors { agreed_through };
+        let survivors = timeline.survivors(agreed_through);
         log.store_dates(timeline.start..survey.end, survivors, objects).await?;
         let Some(RescuedTimeline { spec, end, .. }) = heir else { return Ok(()) };
-        let donor = Witnesses::Survivors { agreed_through: *end };
+        let donor = timeline.survivors(*end);
         log.copy_dates(&self.log_of(timeline, spec), spec.start..*end, donor, objects).await
     }
 

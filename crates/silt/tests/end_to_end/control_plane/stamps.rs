@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use silt_api::{At, CreateTenant, StopCompute, Timestamp};
+use silt_api::{At, CreateBranch, CreateTenant, StopCompute, Timestamp};
 use silt_base::ErrorKind::{Invalid, NotKept, Unavailable};
 use silt_testkit::{Cluster, until};
 
@@ -99,6 +99,22 @@ async fn the_present_works_on_a_live_a_crashed_and_a_sleeping_branch() {
     shop.write("main", 3).await;
     shop.upload_and_trim().await;
     assert_eq!(shop.shown("main", now()).await.unwrap(), "1,2,3");
+}
+
+#[tokio::test]
+async fn a_fork_of_a_coming_time_has_the_commits_until_then() {
+    let shop = shop().await;
+    shop.write("main", 1).await;
+    let soon = At::Time(Timestamp::now() + Duration::from_secs(3));
+    let write = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        shop.write("main", 2).await
+    };
+    let wanted = CreateBranch { at: Some(soon), ..CreateBranch::fork("soon", "main") };
+    tokio::join!(shop.api.create_branch("shop", &wanted), write).0.unwrap();
+    assert_eq!(shop.steps("soon").await, shop.shown("main", soon).await.unwrap());
+    let far = At::Time(Timestamp::now() + Duration::from_secs(600));
+    assert_fails(shop.shown("main", far).await, Invalid, "in the future");
 }
 
 #[tokio::test]

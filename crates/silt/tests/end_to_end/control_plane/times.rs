@@ -178,6 +178,24 @@ async fn a_time_that_a_reset_dropped_is_refused() {
 }
 
 #[tokio::test]
+async fn a_reset_drops_the_times_from_before_a_keeper_was_made() {
+    let shop = Shop::start().await;
+    let before_fork = shop.timed_write("main", 1).await;
+    shop.fork("work", "main", None).await.unwrap();
+    let first = shop.timed_write("work", 2).await;
+    shop.api.reset_branch("shop", "work").await.unwrap();
+    let second = shop.timed_write("work", 3).await;
+    shop.restore("work", before_fork, "kept").await.unwrap();
+    for _ in 0..2 {
+        shop.api.reset_branch("shop", "kept").await.unwrap();
+        for dropped in [first, second] {
+            assert_fails(shop.shown("kept", dropped).await, NotKept, "reset");
+        }
+        assert_eq!(shop.shown("kept", before_fork).await.unwrap(), "1");
+    }
+}
+
+#[tokio::test]
 async fn a_child_goes_back_no_further_than_its_fork_once_its_parent_is_deleted() {
     let shop = Shop::start().await;
     let early = [At::Position(shop.write("main", 1).await), now()];

@@ -12,6 +12,7 @@ mod overlapping_flushes;
 mod places;
 mod reboots;
 pub mod rescue;
+mod rescued_times;
 mod resumed;
 mod space;
 mod survivors;
