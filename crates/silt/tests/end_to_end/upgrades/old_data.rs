@@ -36,6 +36,7 @@ releases!(
     from_version_1: "version-1",
     from_version_2: "version-2",
     from_version_3: "version-3",
+    from_version_4: "version-4",
 );
 
 #[test]
