@@ -11,6 +11,6 @@ for three seconds is ended, and the next connection starts one that works. Holdi
 rejected: it is 160 MiB for each compute, idle or not, and would not help when another program fills the disk.
 
 **Tests.** `a_small_disk_for_all_scratches_has_room_for_the_shared_buffers_too`,
-`a_compute_whose_limit_leaves_no_room_for_a_dirty_buffer_is_ended`.
+`a_compute_whose_limit_leaves_no_room_for_a_dirty_buffer_stops_beyond_that_limit`.
 
-**Cost.** Such a compute loses its sessions and its unlogged tables. A `--scratch-disk` under 512 MiB gives fewer shared buffers.
+**Cost.** Such a compute loses its sessions. It lost its unlogged tables too, until [its end became a clean stop](full-scratch-emptied-unlogged-tables.md). A `--scratch-disk` under 512 MiB gives fewer shared buffers.

@@ -156,6 +156,10 @@ impl Compute {
 
     /// Tells the host's disk what the scratch file takes, and the library what it may take.
     pub fn share_disk(&self) {
+        if self.postmaster.control.needs_stop.load(Relaxed) != 0 {
+            let reason = "its share of the disk has no room for its dirty buffers";
+            self.sessions.closing.end(Error::unavailable(reason));
+        }
         let taken = self.disk_bytes();
         let bounds = self.allotment.lock().resize(taken);
         let pages = |bytes| u32::try_from(bytes / PAGE_BYTES as u64).unwrap_or(u32::MAX);

@@ -36,6 +36,8 @@ pub struct Fields {
     pub is_ready: AtomicU32,
     /// From the host: nonzero once it has told Postgres to shut down, and wants its leftovers.
     pub is_stopping: AtomicU32,
+    /// From the library: nonzero once dirty buffers find no room, which only a stop can mend.
+    pub needs_stop: AtomicU32,
     /// From the library: nonzero once it has seen an unlogged relation.
     pub has_unlogged_relations: AtomicU32,
     /// From the host: the most pages that the scratch file may hold.

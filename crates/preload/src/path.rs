@@ -13,6 +13,7 @@ pub const NOTIFICATIONS: &str = "pg_notify";
 pub const ORIGINS_FILES: [&str; 2] =
     ["pg_logical/replorigin_checkpoint.tmp", "pg_logical/replorigin_checkpoint"];
 pub const TABLESPACES: &str = "pg_tblspc";
+pub const INIT_FORK_SUFFIX: &str = "_init";
 /// `DEFAULTTABLESPACE_OID`.
 const DEFAULT_TABLESPACE: u32 = 1663;
 
@@ -138,7 +139,7 @@ impl<'a> PagedPath<'a> {
 
 /// Only an unlogged relation has an init fork.
 pub fn is_init_fork(path: &str) -> bool {
-    path.ends_with("_init")
+    path.ends_with(INIT_FORK_SUFFIX)
 }
 
 /// Whether Postgres writes a database's `pg_internal.init` at `path`, and then renames it.

@@ -22,11 +22,12 @@ pub mod reminder;
 pub mod statements;
 pub mod wal_write;
 
+use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::{null, null_mut};
 use std::sync::OnceLock;
 
-pub use self::interrupts::{holds_off_interrupts, is_cancelled};
+pub use self::interrupts::{holds_off_interrupts, is_cancelled, is_in_critical_section};
 use crate::limits::{DROP_BYTES, SUBTRANSACTION_BYTES};
 
 static MAJOR: OnceLock<u32> = OnceLock::new();
@@ -83,6 +84,21 @@ pub fn has_transaction_id() -> bool {
     // SAFETY: this is its type in `xact.h`, and it only reads a field.
     let get = GET.get_or_init(|| unsafe { function(c"GetCurrentTransactionIdIfAny") });
     get.is_some_and(|get| get() != 0)
+}
+
+/// Whether a transaction that writes, and may fail here, has dirtied a buffer since it last asked.
+pub fn is_changing_pages() -> bool {
+    /// The place of `shared_blks_dirtied` in `BufferUsage`.
+    const DIRTIED: usize = 2;
+    thread_local!(static LAST: Cell<(u32, i64)> = const { Cell::new((0, 0)) });
+    // SAFETY: these are their types in `xact.h` and `instrument.h`. The function only reads a field.
+    let (id, dirtied) = unsafe {
+        let id = function::<extern "C" fn() -> u32>(c"GetTopTransactionIdIfAny");
+        let dirtied = symbol(c"pgBufferUsage").map(|it| it.cast::<i64>().add(DIRTIED).read());
+        (id.map_or(0, |it| it()), dirtied.unwrap_or(0))
+    };
+    let (last_id, last_dirtied) = LAST.replace((id, dirtied));
+    id != 0 && id == last_id && dirtied > last_dirtied && interrupts::may_fail()
 }
 
 /// Where the commit that this process has just made ends, and whether `synchronous_commit` is off.

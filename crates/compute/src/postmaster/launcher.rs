@@ -59,9 +59,11 @@ fn sandbox_limits(options: &Options) -> Limits {
     const BYTES_PER_DATABASE: u64 = 16 << 10;
     let databases = u64::from(options.loaded_databases_max);
     let directory_bytes = databases * BYTES_PER_DATABASE;
+    // A stop passes the scratch's limit by Postgres's buffers, of which SLRUs have their own.
+    let scratch_bytes = options.scratch_limit + 2 * options.effective_shared_buffers();
     Limits {
         memory_bytes: options.compute_memory,
-        file_bytes: options.scratch_limit.max(directory_bytes),
+        file_bytes: scratch_bytes.max(directory_bytes),
         directory_bytes,
         directory_files: databases * FILES_PER_DATABASE,
         ..Limits::default()

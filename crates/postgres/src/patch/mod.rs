@@ -23,7 +23,7 @@ use silt_base::{Key, Lsn, Result, checksum, planted};
 
 pub use self::digest::{digest, guess_stored};
 pub use self::encoding::apply;
-use crate::page::{HEADER_BYTES, Page, header};
+use crate::page::{HEADER_BYTES, Page, header, was_never_logged};
 use crate::{Fork, Store, slru};
 
 /// A page whose patch would be longer is not worth evicting. Any hints and command ids of the 291
@@ -36,9 +36,10 @@ pub const PATCHES_ARE_EMPTY: &str = "patches-are-empty";
 /// The patch that turns `replayed` into a page that is as good as `written`, or `None` if there is
 /// no short one, or if replay has yet to reach the changes in `written`.
 pub fn diff(key: Key, written: &Page, replayed: &Page, finished: &Finished) -> Option<Vec<u8>> {
-    // `XLOG_HEAP2_VISIBLE` sets this flag and leaves the page's LSN alone.
+    // `XLOG_HEAP2_VISIBLE` sets this flag and leaves the page's LSN alone. No record will set it
+    // on an unlogged page, so there the patch does.
     let is_all_visible = |page: &Page| page.get(header::FLAGS) & header::ALL_VISIBLE != 0;
-    if is_all_visible(written) != is_all_visible(replayed) {
+    if is_all_visible(written) != is_all_visible(replayed) && !was_never_logged(written.bytes()) {
         return None;
     }
     // Ingest fills in a copied BRIN range map while it reads the records of later pages.

@@ -84,6 +84,7 @@ interpose! { compute;
             let end = unsigned(offset.saturating_add(length))?;
             if end > compute.length(it) { compute.truncate(it, end) } else { Ok(()) }
         })?;
+        super::to_c::<c_int>(extended.map(|()| 0));
         Some(Ok(extended.err().map_or(0, Errno::raw_os_error)))
     }
 
@@ -189,6 +190,9 @@ unsafe fn read_at(
     offset: off_t,
 ) -> Result<isize> {
     let (start, mut done) = (unsigned(offset)?, 0);
+    if let Target::Paged(paged) = &file.target {
+        paged.admit_read(&compute.files, start, super::databases::is_creating())?;
+    }
     for part in parts.iter().filter(|part| part.iov_len > 0) {
         let buffer = unsafe { from_raw_parts_mut(part.iov_base.cast(), part.iov_len) };
         let length = compute.read(file, start + done as u64, buffer)?;

@@ -43,6 +43,10 @@ pub fn end_command() {
     RUNNING.set(Command::Other);
 }
 
+pub fn is_creating() -> bool {
+    RUNNING.get() == Command::Create
+}
+
 pub fn before_making(path: &str) {
     if RUNNING.get() == Command::Alter && DatabaseDirectory::parse(path).is_some() {
         RUNNING.set(Command::Move);
@@ -51,7 +55,7 @@ pub fn before_making(path: &str) {
 
 /// A move needs nothing here, since no session can move its own database.
 pub unsafe fn before_listing(path: &str) {
-    if RUNNING.get() == Command::Create
+    if is_creating()
         && let Some(directory) = DatabaseDirectory::parse(path)
     {
         unsafe { databases::write_buffers(directory.database) };

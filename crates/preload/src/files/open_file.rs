@@ -9,6 +9,7 @@ use super::Files;
 use super::read_ahead::ReadAhead;
 use crate::host::{Host, Page};
 use crate::path::Kind;
+use crate::postgres;
 use crate::scratch::{FileId, Location};
 
 const PAGE: u64 = PAGE_BYTES as u64;
@@ -71,8 +72,24 @@ impl OpenFile {
         let tail = (length % PAGE) as usize;
         if tail != 0 && length < files.scratch.length(self.id) {
             self.change_page(files, (length / PAGE) as u32, length, |page| page[tail..].fill(0))?;
+        } else if self.kind == Kind::Logged && length > files.scratch.length(self.id) {
+            files.scratch.wait_for_room_to_grow(&files.host, self.id)?;
         }
         files.scratch.truncate(self.id, length)
+    }
+
+    /// A statement that changes an unlogged relation's saved pages, or copies any of them, fills the
+    /// scratch though no file grows. So its next read is where it hears of a full disk.
+    pub fn admit_read(&self, files: &Files<impl Host>, offset: u64, is_copied: bool) -> Result<()> {
+        if self.kind != Kind::Logged || !files.scratch.is_full() {
+            return Ok(());
+        }
+        let location = files.scratch.locate(self.id, (offset / PAGE) as u32)?;
+        let needs_slot = is_copied || !matches!(location, Location::InScratch { .. });
+        if needs_slot && files.is_unlogged(self.id)? && postgres::is_changing_pages() {
+            files.scratch.wait_for_room_to_grow(&files.host, self.id)?;
+        }
+        Ok(())
     }
 
     /// Passes on Postgres's own hint that it will read these bytes.

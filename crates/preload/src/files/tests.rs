@@ -254,7 +254,7 @@ fn pages_that_cannot_be_evicted_fill_the_scratch_and_leave_room_for_commits() {
 }
 
 #[test]
-fn a_compute_whose_limit_leaves_no_room_for_a_dirty_buffer_is_ended() {
+fn a_compute_whose_limit_leaves_no_room_for_a_dirty_buffer_stops_beyond_that_limit() {
     let files = files(is_unlogged);
     let mut file = open(&files, "base/5/9");
     let mut write = |block, byte| file.write(&files, block * PAGE, &[byte; PAGE_BYTES]);
@@ -275,8 +275,21 @@ fn a_compute_whose_limit_leaves_no_room_for_a_dirty_buffer_is_ended() {
     set_limit(40);
     assert_eq!(write(41, 1), Err(Errno::NOSPC));
     past_patience();
-    let ended = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| write(41, 1)));
-    assert!(ended.unwrap_err().downcast::<String>().unwrap().contains("dirty buffers"));
+    let control = files.host.control;
+    assert_eq!(control.needs_stop.load(Relaxed), 0);
+    assert_eq!((write(41, 1), control.needs_stop.load(Relaxed)), (Err(Errno::NOSPC), 1));
+    control.is_stopping.store(1, Relaxed);
+    (0..50).for_each(|block| write(block, 2).unwrap());
+    assert_eq!(write(50, 0), Err(Errno::NOSPC));
+}
+
+#[test]
+fn a_longer_length_is_growth_too() {
+    let files = files(is_unlogged);
+    let mut file = open(&files, "base/5/9");
+    files.host.control.shared_buffers.store(8, Relaxed);
+    (0..52).for_each(|block| file.write(&files, block * PAGE, &[1; PAGE_BYTES]).unwrap());
+    assert_eq!(file.truncate(&files, 64 * PAGE), Err(Errno::NOSPC));
 }
 
 fn is_unlogged(candidate: &Candidate) -> bool {

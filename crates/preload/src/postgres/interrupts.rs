@@ -18,9 +18,13 @@ pub fn is_cancelled(waiting_since: Instant) -> bool {
             || is_set(c"QueryCancelPending") && !is_set(c"QueryCancelHoldoffCount"))
 }
 
+pub fn is_in_critical_section() -> bool {
+    is_set(c"CritSectionCount")
+}
+
 /// In a critical section, any error is a PANIC. But 18 reads a relation in a section of its own, and
 /// raises a failure only once it has left that.
-fn may_fail() -> bool {
+pub(super) fn may_fail() -> bool {
     match value(c"CritSectionCount") {
         Some(0) => true,
         Some(1) => major() >= 18 && wait_event() == Some(c"DataFileRead"),

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use rustix::io::{Errno, Result};
 use silt_preload_protocol::{CANDIDATES_MAX, Candidate, Outcome, Patch, Verdict, monotonic_nanos};
 
-use super::page_table::{Entry, PatchPlace};
+use super::page_table::{BLOCKS_MAX, Entry, PatchPlace};
 use super::slots::List;
 use super::{FileId, Location, Locked, Scratch};
 use crate::host::Host;
@@ -56,13 +56,31 @@ impl Scratch {
         })
     }
 
+    /// Whether a relation's growth would have to wait for room. Takes no lock.
+    pub fn is_full(&self) -> bool {
+        let limit = self.control.scratch_limit.load(Relaxed);
+        self.slots.used() >= limit_for_buffers(limit) - self.room_for_buffers(limit)
+    }
+
+    /// Call it before Postgres fills buffers that will each need a new slot.
+    pub fn wait_for_room_to_grow(&self, host: &impl Host, file: FileId) -> Result<()> {
+        let has_room = |_: &Locked, limit| (self.slots.used() < limit).then_some(());
+        self.wait_for_room(host, (file, Kind::Logged), BLOCKS_MAX, has_room)
+    }
+
+    /// A quarter more lets logged pages pass through beside buffers that must all stay.
+    fn room_for_buffers(&self, limit: u32) -> u32 {
+        (self.control.shared_buffers.load(Relaxed) / 4 * 5).min(limit / 3)
+    }
+
     /// Calls `take` under the lock, with the number of slots that may be in use after a write of
     /// this page, until it succeeds. Meanwhile it evicts. It fails if the pages that cannot be
     /// evicted are too many by themselves, if page servers stay silent, or if it is cancelled.
     ///
-    /// A relation's growth leaves room for dirty buffers, but the limit can fall afterwards. Postgres
-    /// can then neither read nor drop anything, so the compute is ended.
-    pub(super) fn wait_for_room<T>(
+    /// Growth leaves room for dirty buffers, but the limit can fall afterwards, and pruning changes
+    /// pages unasked. Postgres can then neither read nor drop anything, so it needs a clean stop.
+    /// The buffers pass the limit in that stop, and wherever an error would be a PANIC.
+    fn wait_for_room<T>(
         &self,
         host: &impl Host,
         (file, kind): (FileId, Kind),
@@ -80,20 +98,20 @@ impl Scratch {
                 }
                 return Ok(taken);
             }
+            let is_buffer = limit >= limit_for_buffers(whole);
+            let is_shutdown = is_buffer && self.control.is_stopping.load(Relaxed) != 0;
             let wait = wait.get_or_insert_with(|| Wait::begin(&locked));
-            if wait.staying(self) >= limit {
-                let is_stuck =
-                    limit >= limit_for_buffers(whole) && locked.note_stuck() > STUCK_PATIENCE;
-                drop(locked);
-                if is_stuck {
-                    host.fail("its share of the disk has no room for its dirty buffers");
-                }
-                return Err(Errno::NOSPC);
+            let is_hopeless = wait.staying(self) >= limit;
+            if is_hopeless && is_buffer && locked.note_stuck() > STUCK_PATIENCE {
+                self.control.needs_stop.store(1, Relaxed);
+            }
+            let has_given_up = is_shutdown && self.state.is_overdrawn.get() != 0;
+            if is_hopeless || has_given_up || wait.is_out_of_patience(self) {
+                self.state.is_overdrawn.update(|it| it | u32::from(is_shutdown));
+                let must_succeed = is_shutdown || is_buffer && postgres::is_in_critical_section();
+                return must_succeed.then(|| take(&locked, u32::MAX)).flatten().ok_or(Errno::NOSPC);
             }
             drop(locked);
-            if wait.is_out_of_patience(self) {
-                return Err(Errno::NOSPC);
-            }
             // Postgres can write an SLRU after it has committed, where an error is a PANIC.
             if kind != Kind::Auxiliary && postgres::is_cancelled(wait.began) {
                 return Err(Errno::CANCELED);
@@ -202,9 +220,7 @@ impl Locked<'_> {
     /// longer must leave room for all of those. Beyond that, temporary data cannot take the room
     /// that relations need to go on, and only commits and the rewriting of a page can take the last.
     fn limit_for(&self, limit: u32, file: FileId, kind: Kind, block: u32) -> Result<u32> {
-        let control = self.scratch.control;
-        // A quarter more lets logged pages pass through beside buffers that must all stay.
-        let for_buffers = (control.shared_buffers.load(Relaxed) / 4 * 5).min(limit / 3);
+        let for_buffers = self.scratch.room_for_buffers(limit);
         let is_rewritten = matches!(self.locate(file, block)?, Location::InScratch { .. });
         let reserve = match kind {
             _ if is_rewritten => 0,

@@ -50,6 +50,8 @@ shared_struct! {
         second_looks: U64,
         /// When a dirty buffer first found no room, as `monotonic_nanos`. Zero once there is room.
         stuck_since: U64,
+        /// Nonzero once a stop has passed the limit, after which its writes wait for no eviction.
+        is_overdrawn: U32,
         /// Each counts the writes to the pages that hash to it.
         write_counters: [U32; WRITE_COUNTERS],
     }
@@ -157,8 +159,7 @@ impl Scratch {
         // slot, but this is where it expects to hear of a full disk.
         if *page == [0; PAGE_BYTES] {
             if kind == Kind::Logged && self.is_beyond_end(file, block) {
-                let has_room = |_: &Locked, limit| (self.slots.used() < limit).then_some(());
-                self.wait_for_room(host, (file, kind), block, has_room)?;
+                self.wait_for_room_to_grow(host, file)?;
             }
             return self.lock().install(file, block, Entry::Zeros, length);
         }

@@ -7,6 +7,7 @@ mod copies;
 mod extensions;
 mod file_copies;
 mod fills;
+mod full_scratch;
 mod host;
 mod interruptions;
 mod library;

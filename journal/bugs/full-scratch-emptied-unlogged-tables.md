@@ -1,0 +1,22 @@
+# A full scratch emptied all unlogged tables
+
+**Seen.** By models' outside tests of pages and of Postgres's features, on 0.2. A `COPY` on Postgres 16 to 18, a `CREATE DATABASE`, or a vacuum of a saved unlogged table
+filled the scratch. Other sessions' reads failed, the compute was ended or its stop failed, and every unlogged table was empty.
+
+**Cause.** Room for dirty buffers was kept only where a page is written beyond a file's end. `posix_fallocate` only sets the length, `CREATE DATABASE` writes the last block
+first, and a vacuum or an update changes pages in place. Buffers that found no room ended the compute as a crash, or failed its shutdown checkpoint.
+
+**Fix.**
+
+- A longer length is growth too.
+- A transaction that is dirtying buffers is held to the limit for growth when it reads a saved unlogged page, and `CREATE DATABASE` when it reads any unlogged page.
+- A patch carries the all-visible flag of a page without an LSN, so a vacuum that only marks pages needs no room.
+- If buffers find no room for 3 s all the same, the library asks for a clean stop. In any stop they pass the limit, and so does a write in a critical section, where an error is a PANIC.
+
+**Not chosen.** Refusing a vacuum's reads too. Autovacuum would then leave the scratch full, so that no table could grow, and fail again for as long as the compute ran.
+A stop saves the pages and frees the room. Refusing the first write of each block was no way either: by then its buffer is dirty, and the writer may be any session.
+
+**Cost.** A stop can take the size of shared buffers beyond the limit. While the scratch is full, a writing transaction that only sets hints on saved unlogged pages fails too.
+A stop still fails if the file system itself is full.
+
+**Tests.** `compute/full_scratch.rs`, `a_longer_length_is_growth_too`, `a_compute_whose_limit_leaves_no_room_for_a_dirty_buffer_stops_beyond_that_limit`.
