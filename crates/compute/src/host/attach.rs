@@ -23,6 +23,9 @@ use crate::session::{Client, Session, over};
 /// Less than a gateway waits for a host.
 const REPAIR_PATIENCE: Duration = Duration::from_secs(8);
 
+/// What a cancel request has in place of the protocol's version.
+const CANCEL_CODE: u32 = 80_877_102;
+
 /// A backend's process id, and then its secret.
 type CancelKey = u64;
 
@@ -94,6 +97,10 @@ async fn admit(entry: &Entry, request: &SessionRequest) -> Result<Session> {
         check_repair(&compute, request.is_tenants).await?;
     }
     let session = compute.sessions.admit_client()?;
+    // A cancel gets no answer, so it needs no quorum.
+    if request.packet.get(4..8) == Some(&CANCEL_CODE.to_be_bytes()) {
+        return Ok(session);
+    }
     let confirm = async {
         match compute.wal.writer() {
             Some(writer) if is_confirmed => writer.check().map_err(over),

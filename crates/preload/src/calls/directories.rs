@@ -5,7 +5,7 @@ use std::ffi::{c_char, c_int};
 use std::sync::Mutex;
 
 use libc::{DIR, dirent};
-use rustix::io::Errno;
+use rustix::io::{Errno, Result};
 
 use super::{databases, relative};
 use crate::link::lock;
@@ -15,7 +15,8 @@ use crate::path::WAL_DIRECTORY;
 static LISTINGS: Mutex<BTreeMap<usize, Listing>> = Mutex::new(BTreeMap::new());
 
 struct Listing {
-    names: Vec<String>,
+    /// A failure waits for `readdir`: Postgres may take one of `opendir` for a missing directory.
+    names: Result<Vec<String>>,
     /// What `readdir` returned last, which must last until it is called again.
     entry: Box<dirent>,
 }
@@ -30,10 +31,7 @@ interpose! { compute;
     fn [opendir](path: *const c_char) -> *mut DIR {
         let directory = relative(compute, path)?;
         databases::before_listing(directory);
-        let names = match compute.list(directory) {
-            Ok(names) => Some(names).filter(|names| !names.is_empty())?,
-            Err(error) => return Some(Err(error)),
-        };
+        let names = Some(compute.list(directory)).filter(|it| !it.as_ref().is_ok_and(Vec::is_empty))?;
         let stream = libc_function!(opendir(*const c_char) -> *mut DIR)(path);
         if !stream.is_null() {
             let entry = Box::new(std::mem::zeroed());
@@ -45,7 +43,10 @@ interpose! { compute;
     fn [readdir, readdir64](stream: *mut DIR) -> *mut dirent {
         let mut listings = lock(&LISTINGS);
         let Listing { names, entry } = listings.get_mut(&stream.addr())?;
-        let name = names.pop()?;
+        let name = match names {
+            Ok(names) => names.pop()?,
+            Err(error) => return Some(Err(*error)),
+        };
         (entry.d_ino, entry.d_type) = (1, libc::DT_REG);
         entry.d_name.fill(0);
         let room = entry.d_name.len() - 1;

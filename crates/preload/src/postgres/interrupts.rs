@@ -15,6 +15,7 @@ pub fn is_cancelled(waiting_since: Instant) -> bool {
     waiting_since.elapsed() >= UNINTERRUPTED_FOR
         && may_fail()
         && (is_set(c"ProcDiePending")
+            || is_set(c"TransactionTimeoutPending")
             || is_set(c"QueryCancelPending") && !is_set(c"QueryCancelHoldoffCount"))
 }
 

@@ -31,12 +31,15 @@ async fn fails_alone(major: u32, statement: &str) {
     assert_eq!(cluster.connect("shop/main").await.number("select count(*) from big").await, ROWS);
 }
 
-/// From Postgres 16 on, `COPY` makes its file longer with `posix_fallocate`.
+/// From Postgres 16 on, `COPY` makes its file longer with `posix_fallocate`, if it may pin many buffers.
 #[tokio::test]
 async fn a_bulk_load_fails_alone() {
-    let (cluster, _session) = outgrown_scratch(18).await;
+    let builder = Cluster::builder().setting("SILT_SCRATCH_LIMIT", "128MiB");
+    let cluster = builder.setting("SILT_POSTGRES_SETTINGS", "max_connections=20").start().await;
+    cluster.silt("tenant create shop --postgres 18").await;
+    cluster.connect("shop/main").await.execute("create unlogged table big (line text)").await;
     let mut psql = silt_testkit::postgres_program("psql");
-    let copy = r"\copy big (line) from program 'seq -f %01000g 40000'";
+    let copy = r"\copy big (line) from program 'seq -f %01000g 200000'";
     psql.args([&cluster.url("shop/main").await, "-c", copy]);
     let error = silt_testkit::run(&mut psql).await.failure();
     assert!(error.contains("could not extend"), "{error}");

@@ -15,6 +15,7 @@ mod limits;
 mod local_state;
 mod lossy_stops;
 mod mailboxes;
+mod outages;
 mod page_cache;
 mod patches;
 mod pipelines;
