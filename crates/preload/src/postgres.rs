@@ -16,6 +16,7 @@ pub mod databases;
 pub mod extensions;
 pub mod init_forks;
 pub mod interrupts;
+pub mod log;
 pub mod logins;
 pub mod parameters;
 pub mod reminder;

@@ -44,6 +44,7 @@ mod identity;
 mod logins;
 mod names;
 mod process;
+mod sequences;
 mod statements;
 mod streams;
 mod system_v;

@@ -16,10 +16,10 @@ pub unsafe fn follow() {
 
 /// Postgres may leave it by `longjmp`, so it has nothing to drop.
 unsafe extern "C" fn on_execution(query: *mut c_void, flags: c_int) {
-    if let Some(compute) = COMPUTE.get() {
-        compute.sessions.note(Event::Execution);
-    }
-    unsafe { NEXT_HOOK.wait()(query, flags) };
+    let start = || unsafe { NEXT_HOOK.wait()(query, flags) };
+    let Some(compute) = COMPUTE.get() else { return start() };
+    compute.sessions.note(Event::Execution);
+    super::sequences::around_start(compute, unsafe { statements::changes_rows(query) }, start);
 }
 
 interpose! { compute;

@@ -5,7 +5,7 @@ use std::ffi::{c_int, c_void};
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 
-use super::COMPUTE;
+use super::{COMPUTE, sequences};
 use crate::compute::Compute;
 use crate::limits::SUBTRANSACTION_BYTES;
 use crate::postgres::{self, ObjectHook};
@@ -17,9 +17,11 @@ const ABORT: c_int = 2;
 const PREPARE: c_int = 4;
 const PRE_COMMIT: c_int = 5;
 const PRE_PREPARE: c_int = 7;
+const ABORT_SUB: c_int = 2;
 const PRE_COMMIT_SUB: c_int = 3;
 /// Of `ObjectAccessType`, in `objectaccess.h`.
 const POST_CREATE: c_int = 0;
+const FUNCTION_EXECUTE: c_int = 4;
 /// `pg_proc`, `pg_class` and `pg_subscription`. Postgres keeps counters for their objects.
 const COUNTED_CATALOGS: [u32; 3] = [1255, 1259, 6100];
 
@@ -41,7 +43,11 @@ unsafe extern "C" fn on_transaction(event: c_int, _: *mut c_void) {
             unsafe { postgres::init_forks::log_missing_pages(relation, bytes) };
         }
     }
+    if event == PRE_COMMIT {
+        unsafe { sequences::before_commit() };
+    }
     if event <= PREPARE {
+        sequences::end_transaction();
         let has_commit_record = event == COMMIT && postgres::has_transaction_id();
         let end = if has_commit_record { note_commit(compute) } else { Event::TransactionEnd };
         compute.sessions.note(end);
@@ -90,7 +96,9 @@ fn note_commit(compute: &Compute) -> Event {
 }
 
 unsafe extern "C" fn on_subtransaction(event: c_int, _: u32, _: u32, _: *mut c_void) {
-    if event == PRE_COMMIT_SUB
+    if event == ABORT_SUB {
+        sequences::abort_subtransaction();
+    } else if event == PRE_COMMIT_SUB
         && postgres::has_transaction_id()
         && COMPUTE.get().is_some_and(|compute| !compute.limits.admit_to_abort(SUBTRANSACTION_BYTES))
     {
@@ -110,7 +118,11 @@ unsafe extern "C" fn on_object(
     if let Some(Some(next)) = NEXT_OBJECT_HOOK.get() {
         unsafe { next(event, catalog, id, column, more) };
     }
-    if (event, column) == (POST_CREATE, 0)
+    if event == FUNCTION_EXECUTE
+        && let Some(compute) = COMPUTE.get()
+    {
+        sequences::before_call(compute, id);
+    } else if (event, column) == (POST_CREATE, 0)
         && COUNTED_CATALOGS.contains(&catalog)
         && COMPUTE.get().is_some_and(|compute| {
             !compute.limits.admit_to_abort(postgres::dropped_counter_bytes())

@@ -4,7 +4,7 @@
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::sync::OnceLock;
 
-use super::{function, raise, symbol, variable};
+use super::{function, major, raise, symbol, variable};
 
 /// The commands that take effect, or move files, before their transaction commits.
 pub const IRREVOCABLE: [&CStr; 7] = [
@@ -29,6 +29,24 @@ pub unsafe fn replace_executor_hook(hook: ExecutorHook) -> ExecutorHook {
     unsafe {
         let earlier = variable.cast::<Option<ExecutorHook>>().replace(Some(hook));
         earlier.or(function(c"standard_ExecutorStart")).expect("Postgres has an executor")
+    }
+}
+
+/// # Safety
+/// `query` is the one that Postgres has given the executor's hook.
+pub unsafe fn changes_rows(query: *mut c_void) -> bool {
+    /// The start of `QueryDesc`.
+    #[repr(C)]
+    struct Query {
+        operation: c_int,
+        plan: *const bool,
+    }
+    const CMD_SELECT: c_int = 1;
+    let has_modifying_cte_at = if major() >= 18 { 25 } else { 17 };
+    // SAFETY: these are their layouts in `execdesc.h` and, for `PlannedStmt`, `plannodes.h`.
+    unsafe {
+        let query = &*query.cast::<Query>();
+        query.operation != CMD_SELECT || query.plan.add(has_modifying_cte_at).read()
     }
 }
 

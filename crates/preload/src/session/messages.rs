@@ -16,6 +16,8 @@ const NO_DATA: u8 = b'n';
 const COMMAND_COMPLETE: u8 = b'C';
 const PARAMETER_STATUS: u8 = b'S';
 const READY_FOR_QUERY: u8 = b'Z';
+const WITHOUT_VALUES: [u8; 6] =
+    [PARSE_COMPLETE, BIND_COMPLETE, CLOSE_COMPLETE, NO_DATA, COMMAND_COMPLETE, READY_FOR_QUERY];
 
 /// The first words of statements whose success says nothing about the data, and of their tags.
 const TRANSACTION_CONTROL: [&str; 7] =
@@ -111,6 +113,8 @@ pub struct Outgoing {
     /// Only that transaction control has succeeded.
     pub is_bare: bool,
     pub has_parsed: bool,
+    /// More than that statements have succeeded: a row, a notice or an error.
+    pub has_values: bool,
     /// Something follows the end of a statement, with no request in between.
     pub begins_another_statement: bool,
 }
@@ -124,6 +128,7 @@ pub struct Replies {
     owed: usize,
     is_after_statement: bool,
     has_begun_another: bool,
+    has_begun_values: bool,
     last_kind: u8,
 }
 
@@ -149,7 +154,8 @@ impl Replies {
 
     /// Looks at `bytes` before they are sent.
     pub fn preview(&self, bytes: &[u8]) -> Outgoing {
-        let mut after = Self { has_begun_another: false, ..self.clone() };
+        let has_begun_values = !self.is_between_messages();
+        let mut after = Self { has_begun_another: false, has_begun_values, ..self.clone() };
         after.follow(bytes);
         let (mut rest, mut has_parsed, mut is_completed) = (bytes, false, false);
         let is_bare = self.is_between_messages()
@@ -165,7 +171,12 @@ impl Replies {
                     None => break is_completed && rest.is_empty(),
                 }
             };
-        Outgoing { is_bare, has_parsed, begins_another_statement: after.has_begun_another }
+        Outgoing {
+            is_bare,
+            has_parsed,
+            has_values: after.has_begun_values,
+            begins_another_statement: after.has_begun_another,
+        }
     }
 
     /// Returns the body of `BackendKeyData`, if `bytes` complete that.
@@ -196,6 +207,7 @@ impl Replies {
 
     fn begin_message(&mut self, kind: u8) {
         self.last_kind = kind;
+        self.has_begun_values |= !WITHOUT_VALUES.contains(&kind);
         match kind {
             PARAMETER_STATUS | CLOSE_COMPLETE => {}
             READY_FOR_QUERY => self.is_after_statement = true,

@@ -3,7 +3,8 @@
 //! The machine may have been frozen at any moment, with its clocks, and replaced meanwhile. So data
 //! leaves only once a quorum, asked after the request arrived, has confirmed the term. That round
 //! runs beside the work, and serves for one statement that does not sleep. The clock can only end
-//! its use sooner.
+//! its use sooner. Sequences and advisory locks are outside any snapshot, so what may come of them
+//! needs a round that is asked afterwards.
 
 use silt_preload_protocol::Ticket;
 
@@ -18,6 +19,12 @@ pub enum Event {
     Sleep,
     /// A parallel worker has done so, which may be one of this statement's.
     WorkerSleep,
+    /// A statement that changes rows starts, and may draw on a sequence within this request.
+    Change,
+    /// A call of `nextval` is set up. A cursor or a function can make it until the transaction ends.
+    SequenceCall,
+    /// The same for a function that takes an advisory lock.
+    LockCall,
     /// A transaction ends without a commit record.
     TransactionEnd,
     /// A quorum has the commit record, which was made after all that the transaction read.
@@ -44,6 +51,16 @@ enum Proof {
     SavedCommit,
 }
 
+/// What a successor could give out too.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Taken {
+    #[default]
+    Nothing,
+    /// A client learns of it only from a reply that has values.
+    SequenceValue,
+    Lock,
+}
+
 /// What one session knows of the term.
 #[derive(Default)]
 pub struct TermGuard {
@@ -60,6 +77,9 @@ pub struct TermGuard {
     /// What has been received since the last send.
     request: Option<Request>,
     has_unannounced_commit: bool,
+    /// What the open transaction can take at any time, and what else this request may have.
+    can_take: Taken,
+    has_taken: Taken,
 }
 
 impl TermGuard {
@@ -80,6 +100,7 @@ impl TermGuard {
             may_be_bare: is_first,
             request: Some(request),
             has_unannounced_commit: self.has_unannounced_commit,
+            can_take: self.can_take,
             ..Self::new(self.proof_nanos_max)
         };
         is_first && request == Request::Other
@@ -96,6 +117,7 @@ impl TermGuard {
             // A statement's workers have ended before it commits.
             Event::WorkerSleep => !matches!(self.proof, Proof::SavedCommit),
             Event::Sleep | Event::SavedCommit | Event::UnsavedCommit => true,
+            Event::Change | Event::SequenceCall | Event::LockCall => false,
         };
         if is_outdated {
             self.proof = Proof::Missing;
@@ -104,13 +126,22 @@ impl TermGuard {
             Event::Execution => (self.has_executed, self.may_be_bare) = (true, false),
             Event::Sleep => self.may_be_bare = false,
             Event::WorkerSleep => {}
-            Event::TransactionEnd => (self.has_executed, self.has_ended) = (true, true),
+            Event::Change => self.has_taken = self.has_taken.max(Taken::SequenceValue),
+            Event::SequenceCall => self.can_take = self.can_take.max(Taken::SequenceValue),
+            Event::LockCall => self.can_take = Taken::Lock,
+            Event::TransactionEnd => {
+                (self.has_executed, self.has_ended) = (true, true);
+                self.has_taken = self.has_taken.max(std::mem::take(&mut self.can_take));
+            }
             Event::SavedCommit => {
                 (self.proof, self.proof_at) = (Proof::SavedCommit, now);
                 (self.has_executed, self.has_ended) = (true, true);
                 self.has_unannounced_commit = false;
+                (self.can_take, self.has_taken) = (Taken::Nothing, Taken::Nothing);
             }
-            Event::UnsavedCommit => self.has_unannounced_commit = true,
+            Event::UnsavedCommit => {
+                (self.has_unannounced_commit, self.can_take) = (true, Taken::Nothing)
+            }
         }
     }
 
@@ -122,7 +153,12 @@ impl TermGuard {
             && reply.is_bare
             && (is_control || !reply.has_parsed);
         let is_recent = now.saturating_sub(self.proof_at) <= self.proof_nanos_max;
-        let holds = is_recent && !(self.has_ended && is_in_transaction);
+        let shows_taken = match self.has_taken.max(self.can_take) {
+            Taken::Nothing => false,
+            Taken::SequenceValue => reply.has_values,
+            Taken::Lock => true,
+        };
+        let holds = is_recent && !shows_taken && !(self.has_ended && is_in_transaction);
         let wait = match self.proof {
             _ if self.has_unannounced_commit => Wait::NewRound,
             _ if is_bare => return Wait::Nothing,
@@ -152,9 +188,13 @@ mod tests {
     use super::Event::*;
     use super::*;
 
-    const DATA: Outgoing =
-        Outgoing { is_bare: false, has_parsed: false, begins_another_statement: false };
-    const BARE: Outgoing = Outgoing { is_bare: true, ..DATA };
+    const DATA: Outgoing = Outgoing {
+        is_bare: false,
+        has_parsed: false,
+        has_values: true,
+        begins_another_statement: false,
+    };
+    const BARE: Outgoing = Outgoing { is_bare: true, has_values: false, ..DATA };
 
     fn after(events: &[Event]) -> TermGuard {
         let mut guard = TermGuard::new(100_000_000);
@@ -176,6 +216,27 @@ mod tests {
         assert_eq!(wait(&[TransactionEnd], DATA, true), Wait::NewRound);
         let second = Outgoing { begins_another_statement: true, ..DATA };
         assert_eq!(wait(&[], second, true), Wait::NewRound);
+    }
+
+    #[test]
+    fn a_lock_or_a_sequences_value_needs_a_later_round() {
+        let wait = |events, reply, is_open| after(events).before_send(reply, is_open, 0);
+        let tag = Outgoing { has_values: false, ..DATA };
+        assert_eq!(wait(&[LockCall, TransactionEnd], tag, false), Wait::NewRound);
+        assert_eq!(wait(&[Change], DATA, true), Wait::NewRound);
+        assert_eq!(wait(&[Change], tag, true), Wait::Round(Ticket::default()));
+        assert_eq!(wait(&[Change, LockCall, SavedCommit], DATA, false), Wait::Nothing);
+
+        let next_request = |events| {
+            let mut guard = after(events);
+            guard.before_send(DATA, true, 0);
+            guard.receive(Request::Other);
+            guard.note_asked(Ticket::default(), 0);
+            guard.before_send(DATA, true, 0)
+        };
+        assert_eq!(next_request(&[SequenceCall]), Wait::NewRound);
+        assert_eq!(next_request(&[Change]), Wait::Round(Ticket::default()));
+        assert_eq!(next_request(&[LockCall, TransactionEnd]), Wait::Round(Ticket::default()));
     }
 
     #[test]

@@ -139,3 +139,23 @@ async fn a_commit_record_over_the_limit_is_saved_and_ends_no_session() {
     session.execute("INSERT INTO t0 DEFAULT VALUES").await;
     assert_eq!(restarted(&cluster, "shop/main").await.number("SELECT count(*) FROM t0").await, 2);
 }
+
+#[tokio::test]
+async fn a_committed_nextval_is_saved_though_an_open_transaction_has_logged_it() {
+    let cluster = Cluster::start().await;
+    let (slow, quick) = (cluster.create_tenant("shop").await, cluster.connect("shop/main").await);
+    slow.execute("CREATE SEQUENCE a; CREATE SEQUENCE b; CREATE SEQUENCE c").await;
+    quick.execute("CREATE TEMPORARY TABLE own (id int DEFAULT nextval('c'))").await;
+    slow.execute("BEGIN").await;
+    for (name, draw) in [
+        ("a", "SELECT nextval('a')"),
+        ("b", "SELECT nextval('b') WHERE txid_current() > 0"),
+        ("c", "INSERT INTO own DEFAULT VALUES RETURNING id"),
+    ] {
+        let next = format!("SELECT nextval('{name}')");
+        slow.execute(&next).await;
+        let committed = quick.number(draw).await;
+        cluster.silt(&format!("branch create shop/{name} --from main")).await;
+        assert!(cluster.connect(&format!("shop/{name}")).await.number(&next).await > committed);
+    }
+}

@@ -15,8 +15,9 @@ use tokio::time::{sleep, timeout};
 const READ: &str = "table rows";
 const UPDATE_OF_NONE: &str = "update rows set n = 3 where n = 2";
 const TRY_LOCK: &str = "select pg_try_advisory_xact_lock(7)";
-/// Keeps a statement running, with no sleep and no query, for as long as another has lock 8.
-const SPIN: &str = "while not pg_try_advisory_lock_shared(8) loop end loop;";
+/// Keeps a statement running, with no sleep, query or lock, for as long as lock 8's holder runs.
+const SPIN: &str =
+    "while txid_status(pg_sequence_last_value('holder')) = 'in progress' loop end loop;";
 
 struct Freeze {
     cluster: Cluster,
@@ -29,7 +30,8 @@ impl Freeze {
         let builder = Cluster::builder().embedded().arguments("--compute-hosts 2");
         let cluster =
             builder.setting("SILT_PLANTED_BUG", bugs).keeping_frozen_sessions().start().await;
-        cluster.create_tenant("shop").await.execute("create table rows as select 1 as n").await;
+        let objects = "create table rows as select 1 as n; create sequence holder";
+        cluster.create_tenant("shop").await.execute(objects).await;
         let host = cluster.api().await.compute("shop", "main").await.unwrap().host.to_string();
         Self { cluster, host }
     }
@@ -91,6 +93,7 @@ async fn assert_running_requests_refused(settings: &str, requests: &[&str]) {
     let observer = freeze.session(&[]).await;
     let holder =
         freeze.session(&["begin isolation level serializable", "select pg_advisory_lock(8)"]).await;
+    holder.execute("select setval('holder', txid_current())").await;
     let answers = sessions.iter().zip(requests).map(|(session, sql)| session.try_rows(sql));
     let (answers, ()) = tokio::join!(join_all(answers), async {
         // This answer's round is later than those that the requests began with.
@@ -180,6 +183,25 @@ async fn a_request_that_goes_on_into_another_statement_or_transaction_asks_again
             &format!("do $$ begin {SPIN} end $$; set role app"),
             &format!("do $$ begin perform from rows; {SPIN} perform from rows; end $$"),
             &format!("do $$ begin {SPIN} commit; end $$"),
+        ],
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_takes_an_advisory_lock_or_draws_on_a_sequence() {
+    let settings = format!(
+        "create or replace function late() returns setof int language plpgsql
+            as $$ begin {SPIN} return next 1; end $$;
+        create temporary table own (id int generated always as identity, n int); commit; begin"
+    );
+    assert_running_requests_refused(
+        &settings,
+        &[
+            "select pg_try_advisory_lock(9) from late()",
+            "select nextval('own_id_seq') from late()",
+            "insert into own (n) select late() returning id",
+            "with new as (insert into own (n) select late() returning id) table new",
         ],
     )
     .await;
