@@ -6,7 +6,7 @@ and every start failed with "out of shared memory".
 **Cause.** That setting also sizes Postgres's table of locks. The import's Postgres has the source's value, and a compute has 100.
 
 **Fix.** The import counts the records of locks, and those of predicate locks, in the prepared state. It refuses more than a compute
-with Postgres's defaults has room for. A tenant that was imported before needs a higher `max_locks_per_transaction` on its hosts.
+with Postgres's defaults has room for. A tenant that was imported before [starts with larger tables](prepared-locks-did-not-fit-a-start.md).
 
 **Test.** `prepared_locks_are_imported_only_if_a_compute_has_room_for_them`.
 

@@ -191,8 +191,9 @@ impl Launcher {
         postmaster_config: &PostmasterConfig,
         descriptors: Vec<OwnedFd>,
     ) -> Spec {
-        let arguments =
-            ["-D".into(), ".".into()].into_iter().chain(settings::arguments(postmaster_config));
+        let arguments = ["-D".into(), ".".into()]
+            .into_iter()
+            .chain(settings::arguments(postmaster_config, &self.options));
         let environment = [
             ("PATH", "/usr/bin:/bin".into()),
             ("LD_PRELOAD", self.library.clone().into()),

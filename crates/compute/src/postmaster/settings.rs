@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use silt_postgres::directory::PostmasterConfig;
+use silt_postgres::directory::{PostmasterConfig, is_minimum};
 
 use crate::options::Options;
 
@@ -48,10 +48,20 @@ const DEFAULTS: &[(&str, &str)] = &[
     ("compute_query_id", "regress"),
 ];
 
-pub fn arguments(postmaster_config: &PostmasterConfig) -> impl Iterator<Item = String> {
-    let from_storage =
-        postmaster_config.settings.iter().map(|(name, value)| (*name, value.as_str()));
-    PINNED.iter().copied().chain(from_storage).map(|(name, value)| format!("--{name}={value}"))
+pub fn arguments(postmaster_config: &PostmasterConfig, options: &Options) -> Vec<String> {
+    let from_storage = postmaster_config.settings.iter().map(|&(name, ref needed)| {
+        let given = options.postgres_settings.iter().filter_map(|text| text.split_once('='));
+        let given =
+            given.filter(|it| is_minimum(name) && it.0.trim() == name).map(|it| it.1.trim());
+        let size = |value: &&str| value.parse::<u64>().ok();
+        (name, given.fold(needed.as_str(), |most, it| std::cmp::max_by_key(most, it, size)))
+    });
+    PINNED
+        .iter()
+        .copied()
+        .chain(from_storage)
+        .map(|(name, value)| format!("--{name}={value}"))
+        .collect()
 }
 
 /// The text of `postgresql.conf`.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use silt_base::{Key, Lsn, PostgresVersion};
 
 use super::{Snapshot, control, path, settings};
+use crate::image::locks;
 use crate::key::{self, Database};
 use crate::slru::Slru;
 use crate::state::Control;
@@ -189,6 +190,14 @@ impl Snapshot {
     pub(super) fn implied_settings(&self) -> Vec<(&'static str, String)> {
         let prepared = self.keys(key::PREPARED).count().max(settings::PREPARED_TRANSACTIONS_MIN);
         let mut settings = vec![("max_prepared_transactions", prepared.to_string())];
+        // The share of prepared transactions must hold all their locks, or sessions would have none.
+        let states = Vec::from_iter(self.keys(key::PREPARED).map(|(_, state)| state));
+        let counts = locks::counts(&states, self.control.version);
+        for (name, count) in settings::LOCK_TABLES.into_iter().zip(counts) {
+            if count > prepared * locks::LOCKS_PER_SLOT {
+                settings.push((name, count.div_ceil(prepared).to_string()));
+            }
+        }
         if self.control.parameters.tracks_commit_times {
             settings.push(("track_commit_timestamp", "on".into()));
         }

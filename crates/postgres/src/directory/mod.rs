@@ -13,6 +13,6 @@ pub use self::boot::{Access, Boot, PostmasterConfig, SmallFile, fixed_directorie
 pub use self::export::Export;
 pub use self::forks::{StoredFork, is_index, is_system, written_blocks};
 pub use self::path::{CONTROL_FILE, RelationPath, VERSION_FILE};
-pub use self::settings::superuser_options;
+pub use self::settings::{is_minimum, superuser_options};
 pub use self::snapshot::{LOADED_DIRECTORIES_MAX, Listing, PagedFile, Snapshot};
 pub use self::stop_log::StopLog;

@@ -43,6 +43,14 @@ pub fn pinned(version: PostgresVersion) -> impl Iterator<Item = (&'static str, &
 /// Postgres does not start with fewer slots than it has prepared transactions.
 pub const PREPARED_TRANSACTIONS_MIN: usize = 100;
 
+/// They size the tables of locks and of predicate locks.
+pub const LOCK_TABLES: [&str; 2] = ["max_locks_per_transaction", "max_pred_locks_per_transaction"];
+
+/// Whether a stored state only needs this setting to be high enough, so that an operator's may be higher.
+pub fn is_minimum(name: &str) -> bool {
+    LOCK_TABLES.contains(&name)
+}
+
 /// The `options` of Silt's own sessions. They outrank whatever was set for the role or the database.
 pub fn superuser_options(version: PostgresVersion) -> String {
     const ALWAYS: &str = "-c search_path=pg_catalog -c synchronous_commit=on -c jit=off \

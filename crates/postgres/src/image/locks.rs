@@ -8,7 +8,7 @@ use crate::format::Format;
 
 /// Postgres's defaults size each of its two tables of locks: so many for each connection, and for
 /// each prepared transaction that it allows.
-const LOCKS_PER_SLOT: usize = 64;
+pub const LOCKS_PER_SLOT: usize = 64;
 const CONNECTIONS: usize = 100;
 /// `TWOPHASE_RM_LOCK_ID` and `TWOPHASE_RM_PREDICATELOCK_ID`.
 const LOCK_RECORDS: [u8; 2] = [1, 4];
@@ -16,15 +16,20 @@ const LOCK_RECORDS: [u8; 2] = [1, 4];
 /// Fails unless a compute has room for the locks in the `states` of all prepared transactions.
 pub fn check_room(states: &[&Bytes], version: PostgresVersion) -> Result<()> {
     let room = LOCKS_PER_SLOT * (CONNECTIONS + states.len().max(PREPARED_TRANSACTIONS_MIN));
-    for kind in LOCK_RECORDS {
-        let kinds = states.iter().filter_map(|state| record_kinds(state, version)).flatten();
-        if kinds.filter(|it| *it == kind).count() > room {
-            return Err(Error::invalid(format_args!(
-                "its prepared transactions hold more than {room} locks: end some"
-            )));
-        }
+    if counts(states, version).into_iter().any(|count| count > room) {
+        return Err(Error::invalid(format_args!(
+            "its prepared transactions hold more than {room} locks: end some"
+        )));
     }
     Ok(())
+}
+
+/// How many locks, and how many predicate locks, the `states` hold.
+pub fn counts(states: &[&Bytes], version: PostgresVersion) -> [usize; 2] {
+    LOCK_RECORDS.map(|kind| {
+        let kinds = states.iter().filter_map(|state| record_kinds(state, version)).flatten();
+        kinds.filter(|it| *it == kind).count()
+    })
 }
 
 /// A state is a `TwoPhaseFileHeader`, a name, six lists, and records that each begin with a

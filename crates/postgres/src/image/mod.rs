@@ -6,7 +6,7 @@ mod confinement;
 mod contents;
 mod copy;
 mod locale;
-mod locks;
+pub(crate) mod locks;
 mod metapages;
 mod pieces;
 mod placeholders;

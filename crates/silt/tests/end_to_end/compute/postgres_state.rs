@@ -159,3 +159,21 @@ async fn a_committed_nextval_is_saved_though_an_open_transaction_has_logged_it()
         assert!(cluster.connect(&format!("shop/{name}")).await.number(&next).await > committed);
     }
 }
+
+/// Beyond the nominal size of its table, a start gets fewer locks than a running Postgres.
+#[tokio::test]
+async fn a_branch_starts_with_as_many_prepared_locks_as_postgres_has_granted() {
+    let cluster = Cluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let take = |count| {
+        format!("SELECT count(pg_advisory_xact_lock(n)) FROM generate_series(1, {count}) n")
+    };
+    let (mut most, mut too_many) = (12_000, 60_000);
+    while too_many - most > 1 {
+        let middle = u32::midpoint(most, too_many);
+        *if main.try_rows(&take(middle)).await.is_ok() { &mut most } else { &mut too_many } =
+            middle;
+    }
+    main.execute(&format!("BEGIN; {}; PREPARE TRANSACTION 'greedy'", take(most - 10))).await;
+    restarted(&cluster, "shop/main").await.execute("COMMIT PREPARED 'greedy'").await;
+}
