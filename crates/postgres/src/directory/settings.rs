@@ -46,9 +46,18 @@ pub const PREPARED_TRANSACTIONS_MIN: usize = 100;
 /// They size the tables of locks and of predicate locks.
 pub const LOCK_TABLES: [&str; 2] = ["max_locks_per_transaction", "max_pred_locks_per_transaction"];
 
+/// Postgres's default for [`origin_slots`].
+pub const ORIGINS_MIN: usize = 10;
+const ORIGIN_SLOTS: [&str; 2] = ["max_replication_slots", "max_active_replication_origins"];
+
+/// The setting that says of how many replication origins Postgres can track the progress.
+pub fn origin_slots(version: PostgresVersion) -> &'static str {
+    ORIGIN_SLOTS[usize::from(version >= PostgresVersion::V18)]
+}
+
 /// Whether a stored state only needs this setting to be high enough, so that an operator's may be higher.
 pub fn is_minimum(name: &str) -> bool {
-    LOCK_TABLES.contains(&name)
+    LOCK_TABLES.contains(&name) || ORIGIN_SLOTS.contains(&name)
 }
 
 /// The `options` of Silt's own sessions. They outrank whatever was set for the role or the database.

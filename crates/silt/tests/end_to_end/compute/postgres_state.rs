@@ -177,3 +177,40 @@ async fn a_branch_starts_with_as_many_prepared_locks_as_postgres_has_granted() {
     main.execute(&format!("BEGIN; {}; PREPARE TRANSACTION 'greedy'", take(most - 10))).await;
     restarted(&cluster, "shop/main").await.execute("COMMIT PREPARED 'greedy'").await;
 }
+
+#[tokio::test]
+async fn replication_origins_keep_their_progress() {
+    const PROGRESS: &str =
+        "SELECT external_id, remote_lsn FROM pg_replication_origin_status ORDER BY 1";
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    for (name, ending) in [
+        ("committed", "COMMIT"),
+        ("dropped", "COMMIT"),
+        ("prepared", "PREPARE TRANSACTION 'p'"),
+        ("rewound", "COMMIT"),
+    ] {
+        admin.execute(&format!("SELECT pg_replication_origin_create('{name}')")).await;
+        admin.execute(&format!("SELECT pg_replication_origin_session_setup('{name}')")).await;
+        admin
+            .execute("BEGIN; SELECT pg_replication_origin_xact_setup('1/5', now()), lo_create(0)")
+            .await;
+        admin.execute(ending).await;
+        admin.execute("SELECT pg_replication_origin_session_reset()").await;
+    }
+    admin.execute("SELECT pg_replication_origin_advance('rewound', '0/3')").await;
+    admin.execute("SELECT pg_replication_origin_drop('dropped')").await;
+
+    let expected = ["committed|1/5", "prepared|1/5", "rewound|0/3"];
+    assert_eq!(admin.rows(PROGRESS).await, expected);
+    for (step, branch) in [
+        ("branch create shop/fork", "fork"),
+        ("compute stop shop/main", "main"),
+        ("compute stop shop/main --kill", "main"),
+    ] {
+        cluster.silt(step).await;
+        let admin = cluster.connect(&format!("shop/{branch} --admin")).await;
+        assert_eq!(admin.rows(PROGRESS).await, expected, "after {step}");
+    }
+}
