@@ -40,7 +40,7 @@ unsafe extern "C" fn on_transaction(event: c_int, _: *mut c_void) {
     }
     if matches!(event, PRE_COMMIT | PRE_PREPARE) {
         while let Some((relation, bytes)) = compute.next_init_fork() {
-            unsafe { postgres::init_forks::log_missing_pages(relation, bytes) };
+            unsafe { postgres::init_forks::log_pages(relation, bytes) };
         }
     }
     if event == PRE_COMMIT {

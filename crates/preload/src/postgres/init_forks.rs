@@ -1,4 +1,4 @@
-//! Has Postgres log the pages of an init fork that no WAL record describes.
+//! Has Postgres log the pages of an init fork. An LSN does not prove that a record has a page's last change.
 
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
@@ -18,10 +18,6 @@ const SHARE_LOCK: c_int = 1;
 struct Page([u8; PAGE_BYTES]);
 
 impl Page {
-    fn has_lsn(&self) -> bool {
-        self.0[..8] != [0; 8]
-    }
-
     /// Whether a record loses nothing by leaving out the bytes from `pd_lower` to `pd_upper`.
     fn has_empty_hole(&self) -> bool {
         let field = |at: usize| usize::from(u16::from_ne_bytes([self.0[at], self.0[at + 1]]));
@@ -32,16 +28,14 @@ impl Page {
 /// # Safety
 /// Only as the transaction that made the fork is about to commit or be prepared. The fork must be
 /// `bytes` long. Postgres may leave by `longjmp`.
-pub unsafe fn log_missing_pages(relation: Locator, bytes: u64) {
+pub unsafe fn log_pages(relation: Locator, bytes: u64) {
     for block in 0..(bytes / PAGE_BYTES as u64) as u32 {
         // SAFETY: as for this function, and this is its type in `xloginsert.h`.
         unsafe {
             let mut page = read(relation, block);
-            if !page.has_lsn() {
-                let is_standard = page.has_empty_hole();
-                call!(c"log_newpage"(&relation => *const Locator, INIT_FORK => c_int, block => u32,
-                    &mut page => *mut Page, is_standard => bool) -> u64);
-            }
+            let is_standard = page.has_empty_hole();
+            call!(c"log_newpage"(&relation => *const Locator, INIT_FORK => c_int, block => u32,
+                &mut page => *mut Page, is_standard => bool) -> u64);
         }
     }
 }
@@ -49,7 +43,7 @@ pub unsafe fn log_missing_pages(relation: Locator, bytes: u64) {
 /// A copy of the page in shared buffers, which the file may not have yet.
 ///
 /// # Safety
-/// As for [`log_missing_pages`].
+/// As for [`log_pages`].
 unsafe fn read(relation: Locator, block: u32) -> Page {
     // SAFETY: these are their types in `bufmgr.h`. Shared buffers are numbered from 1.
     unsafe {

@@ -214,3 +214,18 @@ async fn replication_origins_keep_their_progress() {
         assert_eq!(admin.rows(PROGRESS).await, expected, "after {step}");
     }
 }
+
+/// An extension may have changed it since its own record.
+#[tokio::test]
+async fn every_init_page_is_logged_as_its_transaction_commits() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    admin.execute("BEGIN; CREATE EXTENSION pageinspect; CREATE UNLOGGED TABLE t (n int[])").await;
+    admin.execute("CREATE INDEX i ON t USING gin (n)").await;
+    let built = admin.value("SELECT pg_current_wal_insert_lsn()").await;
+    admin.execute("COMMIT").await;
+    cluster.silt("branch create shop/fork").await;
+    let is_later = format!("SELECT lsn > '{built}' FROM page_header(get_raw_page('i', 'init', 1))");
+    assert_eq!(cluster.connect("shop/fork --admin").await.value(&is_later).await, "t");
+}
