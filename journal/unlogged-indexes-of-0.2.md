@@ -25,8 +25,8 @@ The host finds the indexes in the stored `pg_class`, and opens no session if the
 - **A B-tree is checked.** The fault hit only words below `pd_lower` that are no line pointers. In a B-tree those are the metapage's, and a deleted page's xid.
   That xid only holds back the page's reuse while scans of the same compute are under way. So it is enough that both roots begin their levels, which takes three reads.
   Rebuilding them too would have held up nearly every branch with unlogged tables, and a primary key or a TOAST index cannot be left invalid.
-- **Any other kind is rebuilt**, before the first client. If that fails, or it [calls the tenant's functions](bugs/repair-built-a-wrong-index.md), it is marked invalid. It stays ready, so a constraint that rests on it is not switched off;
-  but an exclusion constraint on a damaged hash index can then miss a conflict until its `REINDEX`.
+- **Any other kind is rebuilt**, before the first client. If that fails, or it [calls the tenant's functions](bugs/repair-built-a-wrong-index.md), it is marked invalid. It stays ready, so a constraint that rests on it is not switched off,
+  but [fails each write](bugs/constraint-used-a-damaged-index.md) if the index may miss rows.
 - **A read-only URL** is a standby, which refuses unlogged tables anyway.
 - **An export** has no Postgres to rebuild with. Refusing it, as for BRIN, would have failed the routine export of every such sleeping branch. It clears `indisvalid` in the pages that it sends.
 

@@ -1,6 +1,7 @@
 //! Rebuilds the unlogged indexes that Silt 0.2 may have damaged. See [`unlogged_indexes`].
 //!
-//! One that cannot be rebuilt is marked as invalid, which no query then uses.
+//! One that cannot be rebuilt is marked as invalid, which no query then uses. If a constraint rests
+//! on it, writes fail too.
 
 use std::time::Duration;
 
@@ -18,7 +19,8 @@ pub const STOPS_OF_0_2: &str = "stops-of-0.2";
 /// A repair that was cut short has left such a database open, with a limit of no connections.
 const CLOSED: &str =
     "select from pg_database where oid = any('{$1}') and (not datallowconn or datconnlimit = 0)";
-/// If the index is valid: its size, and whether it calls a function that is neither built in nor in C.
+/// If the index is valid: its size, whether it calls a function that is neither built in nor in C, and
+/// whether a constraint rests on it.
 ///
 /// The names in such a function can mean something else in this session than in the tenant's, whose
 /// `search_path` is unknown, and unsafe for a superuser. A rebuild could then leave rows out.
@@ -29,11 +31,21 @@ const DESCRIBE: &str = "select pg_relation_size(indexrelid), exists ( \
             when 'pg_proc'::regclass then refobjid else oprcode::oid end \
         join pg_language on pg_language.oid = prolang \
         where classid = 'pg_class'::regclass and objid = indexrelid \
-            and lanname not in ('internal', 'c')) \
+            and lanname not in ('internal', 'c')), indisexclusion or indisunique \
     from pg_index where indexrelid = '$1' and indisvalid";
 /// Postgres runs an index's expressions as the owner of its table, as it does for autovacuum.
 const REBUILD: &str = "do $$ begin execute 'reindex index ' || '$1'::regclass::text; end $$";
 const INVALIDATE: &str = "update pg_index set indisvalid = false where indexrelid = '$1'";
+/// A constraint uses even an invalid index. One that is a page of zeros makes each write ask for its
+/// `REINDEX` instead. Of the kinds that a constraint can have, only B-trees and hashes lost rows.
+const BLANK: &str = "do $$ declare path text; zeros oid; begin \
+    select pg_relation_filepath(oid) into path from pg_class join pg_index on indexrelid = oid \
+        where oid = '$1' and relam in (403, 405) and (indisexclusion or indisunique); \
+    if found then \
+        zeros := lo_from_bytea(0, decode(repeat('00', 8192), 'hex')); \
+        perform lo_export(zeros, path); \
+        perform lo_unlink(zeros); \
+    end if; end $$";
 const STATEMENT_TIMEOUT: &str = "set statement_timeout = '5min'";
 /// Rebuilt indexes stay in the scratch until the stop, so they get only one of this many parts of it.
 const SCRATCH_PARTS: u64 = 4;
@@ -88,6 +100,7 @@ impl Repair<'_> {
                     drop(session);
                     session = open().await?;
                 }
+                query(&session, &about(BLANK, index)).await?;
                 query(&session, &about(INVALIDATE, index)).await?;
                 let (compute, database) = (self.name, &*String::from_utf8_lossy(database));
                 tracing::warn!(compute, database, index, %why, "an unlogged index awaits REINDEX");
@@ -105,6 +118,7 @@ async fn rebuild(session: &AdminSession, index: u32, budget: &mut u64) -> Result
         return Err(Error::conflict("its functions may depend on the search path"));
     }
     let left = budget.checked_sub(column::<i64>(&row, 0)?.unsigned_abs());
+    let left = left.or(column::<bool>(&row, 2)?.then_some(0));
     let left = left.ok_or_else(|| Error::busy("it would crowd the scratch"))?;
     query(session, &about(REBUILD, index)).await?;
     *budget = left;

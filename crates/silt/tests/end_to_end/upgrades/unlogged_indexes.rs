@@ -100,6 +100,27 @@ async fn none_is_rebuilt_with_functions_that_depend_on_the_search_path() {
 }
 
 #[tokio::test]
+async fn no_constraint_rests_on_one_that_may_miss_rows() {
+    const CONFLICT: &str = "insert into seats values (1)";
+    let (cluster, _) = saved_by_0_2(
+        "create function same(n int) returns int immutable language plpgsql as 'begin return n; end';
+        create unlogged table seats (n int, exclude using hash (same(n) with =));
+        insert into seats values (1)",
+    )
+    .await;
+    for _ in 0..2 {
+        let session = connect(&cluster, "main").await;
+        assert_eq!(session.rows("table seats").await, ["1"]);
+        let error = session.try_rows(CONFLICT).await.unwrap_err();
+        assert!(error.contains("Please REINDEX it"), "{error}");
+        cluster.silt("compute stop shop/main").await;
+    }
+    let session = connect(&cluster, "main").await;
+    session.execute("reindex table seats; insert into seats values (2)").await;
+    assert!(session.try_rows(CONFLICT).await.unwrap_err().contains("exclusion constraint"));
+}
+
+#[tokio::test]
 async fn a_rebuild_that_ends_its_session_locks_nobody_out() {
     let (cluster, _) = saved_by_0_2(
         "create function talk() returns bool immutable language sql as 'select true';

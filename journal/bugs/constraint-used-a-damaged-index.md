@@ -1,0 +1,16 @@
+# A constraint used an index that was set aside
+
+**Found by** a model's review of the fix for [unlogged indexes of 0.2](../unlogged-indexes-of-0.2.md).
+
+**Cause.** An index that cannot be rebuilt is marked invalid. Queries pass over it, but a constraint does not, so one that lacks rows could miss a conflict.
+
+**Fix.** A constraint's index is rebuilt whatever its size. If that cannot be done, and it is a hash index or a B-tree, its file becomes one page of zeros.
+Postgres then fails each write to the table with "Please REINDEX it". GiST and SP-GiST have only a deleted page's xid and a cache in the words that 0.2 damaged, so they stay.
+
+**Not chosen.** Clearing `indisready` switches the constraint off. A trigger that refuses writes would outlive the `REINDEX`, and show in dumps.
+
+**Cost.** Until its owner's `REINDEX`, such a table takes no new rows and cannot be vacuumed, even if the index was sound.
+
+**Open for exports,** which have no Postgres to run this. They would have to read `pg_index` to tell which first pages to blank.
+
+**Test.** `no_constraint_rests_on_one_that_may_miss_rows`.
