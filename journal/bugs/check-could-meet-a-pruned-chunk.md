@@ -18,3 +18,6 @@ The checker is unchanged, and XX001 still needs a fault that explains it. Excusi
 No limit or verdict changed, and `vacuum full cells` still runs while the horizon moves. The second connection and the wait fall within the attempt's 15 s, and
 a timeout there breaks no promise. On stock Postgres the wait sees another role's older snapshot, and ends with it. Seed 1 kept all at load averages of 200 to 360.
 How often that rewrite succeeds was not measured, before or after.
+
+**`CLUSTER`'s "missing chunk number 0" is Postgres's own too.** On stock 15.18, a session replaced a table's rows and ran `CLUSTER`, while another with an older snapshot committed DDL.
+33 of 300 rounds gave that error, and none of 300 in which the snapshot outlasted the `CLUSTER`. That the check's two failures were this race fits their records, but cannot be proved afterwards.
