@@ -199,11 +199,12 @@ impl Service for Controller {
         gateway: NodeName,
         login: Login,
         proven: Password,
+        stops: Option<u32>,
     ) -> Result<Placement> {
         caller.require(&[Role::Gateway])?;
         let _admitted = self.admission.admit_wake(&login)?;
         let occasion =
-            Occasion::Login { gateway, role: &login.role, proven: &proven, at: login.at };
+            Occasion::Login { gateway, role: &login.role, proven: &proven, at: login.at, stops };
         let name = &login.branch;
         let wake = self.tenants.with_guess(&login.tenant, |tenant| async move {
             self.waker.wake(BranchPath { tenant: &tenant, name }, occasion).await

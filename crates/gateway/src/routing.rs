@@ -38,6 +38,7 @@ struct Remembered {
     password: Password,
     salted: SaltedPassword,
     placement: Placement,
+    stops: Option<u32>,
     /// When a controller last gave this password.
     confirmed_at: Arc<Mutex<Instant>>,
 }
@@ -57,6 +58,8 @@ pub struct Credential {
     pub salted: SaltedPassword,
     /// The compute that a controller named with the password. Trying it first spares a wake.
     placement: Option<Placement>,
+    /// As in the last [`Lookup`].
+    stops: Mutex<Option<u32>>,
     /// Whether no controller has confirmed the password just now.
     pub is_remembered: bool,
 }
@@ -85,12 +88,13 @@ impl Router {
         if let Ok(Ok(credential)) = timeout(patience, self.confirmed_credential(login)).await {
             return Ok(credential);
         }
-        let Remembered { password, salted, .. } = last;
+        let Remembered { password, salted, stops, .. } = last;
         Ok(Some(Credential {
             login: login.clone(),
             password,
             salted,
             placement: None,
+            stops: stops.into(),
             is_remembered: true,
         }))
     }
@@ -98,11 +102,11 @@ impl Router {
     /// What a controller says now, which also renews or ends the memory of the login.
     pub async fn confirmed_credential(&self, login: &Login) -> Result<Option<Credential>> {
         let control = self.node.control().with_timeout(PASSWORD_TIMEOUT);
-        let (password, placement) = match control.password(login.clone()).await {
-            Ok(Lookup { password, placement }) => (Some(password), placement),
+        let (password, placement, stops) = match control.password(login.clone()).await {
+            Ok(Lookup { password, placement, stops }) => (Some(password), placement, stops),
             Err(error) if error.is_retryable() => return Err(error),
             Err(error) if error.may_be_local() => return Err(Error::unavailable(error)),
-            Err(_) => (None, None),
+            Err(_) => (None, None, None),
         };
         let last = self.remembered.get(login).filter(|it| Some(&it.password) == password.as_ref());
         match &last {
@@ -124,6 +128,7 @@ impl Router {
             password,
             salted,
             placement,
+            stops: stops.into(),
             is_remembered: false,
         }))
     }
@@ -201,7 +206,8 @@ impl Router {
                 Ok(Ok(session)) => {
                     let (password, salted) = (proven.password.clone(), proven.salted.clone());
                     let confirmed_at = Arc::new(Mutex::new(Instant::now()));
-                    let known = Remembered { password, salted, placement, confirmed_at };
+                    let stops = *proven.stops.lock();
+                    let known = Remembered { password, salted, placement, stops, confirmed_at };
                     self.remembered.insert(proven.login.clone(), known);
                     return Ok((placement, session));
                 }
@@ -222,8 +228,21 @@ impl Router {
     }
 
     async fn ask_to_wake(&self, proven: &Credential) -> Result<Placement> {
-        let (login, password) = (proven.login.clone(), proven.password.clone());
-        self.node.control().wake(self.node.name(), login, password).await
+        loop {
+            let (login, password) = (proven.login.clone(), proven.password.clone());
+            let stops = *proven.stops.lock();
+            match self.node.control().wake(self.node.name(), login, password, stops).await {
+                // The branch has been stopped since the look-up, but this client still waits.
+                Err(error) if error.kind() == ErrorKind::Superseded => {
+                    let now = self.node.control().password(proven.login.clone()).await?.stops;
+                    if now == stops {
+                        return Err(error);
+                    }
+                    *proven.stops.lock() = now;
+                }
+                woken => return woken,
+            }
+        }
     }
 
     /// Runs while a wake takes long after a host has `refused` a session. Controllers that do not reach

@@ -52,7 +52,7 @@ impl Reclaimer {
     pub async fn reclaim(&self, reference: TimelineRef) -> Result<()> {
         let Some(timeline) = self.rows.get(&Timeline::at(reference)).await? else { return Ok(()) };
         if timeline.is_ended {
-            self.computes.stop_all(timeline.id, true).await?;
+            self.computes.kill_all(timeline.id).await?;
         }
         let is_read = !self.history.is_unreachable(&timeline).await?;
         if timeline.is_ended {

@@ -1,5 +1,7 @@
 //! Stopping and fencing a branch's computes while it keeps its timeline.
 
+use std::ops::ControlFlow::{Break, Continue};
+
 use futures::future::join_all;
 use silt_base::{Context, Error, ErrorKind, Result};
 use silt_wire::protocol::compute::unlogged_data_lost;
@@ -15,14 +17,24 @@ impl Branches {
         kill: bool,
         request: RequestId,
     ) -> Result<Option<Error>> {
-        let find = |transaction| async move { Receipt::find(&transaction, request).await };
-        if let Some(receipt) = self.rows.transact(find).await? {
-            return Ok(receipt.made.map(Error::conflict));
-        }
-        let branch = self.get(path).await?;
-        request.caller.require_access(&branch)?;
-        let timeline = branch.timeline_ref();
-        let mut loss = self.computes.stop_all(timeline.id, kill).await?;
+        // The computes are listed while the request is unanswered, so a late copy hits no later one.
+        let begin = self.rows.transact(|transaction| async move {
+            if let Some(receipt) = Receipt::find(&transaction, request).await? {
+                return Ok(Break(receipt.made));
+            }
+            let branch = self.settled(&transaction, path).await?;
+            request.caller.require_access(&branch)?;
+            transaction.prefetch(Slot::at(branch.timeline, None)).await?;
+            let slots = self.rows.all(Slot::of(branch.timeline)).await?;
+            let timeline = branch.timeline_ref();
+            transaction.put(&Branch { stops: branch.stops.wrapping_add(1), ..branch });
+            Ok(Continue((timeline, slots)))
+        });
+        let (timeline, slots) = match begin.await? {
+            Break(loss) => return Ok(loss.map(Error::conflict)),
+            Continue(listed) => listed,
+        };
+        let mut loss = self.computes.stop_in(&slots, kill).await?;
         if loss.is_none()
             && !kill
             && let Some(timeline) = self.if_in_doubt(timeline).await?

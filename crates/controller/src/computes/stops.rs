@@ -27,10 +27,13 @@ impl Computes {
         self.stop_and_tell_loss(compute, kill).await.map(drop)
     }
 
-    /// Stops the writer and the read-only computes that were started for `timeline`. Returns why
-    /// that has lost unlogged data, if a host says that it has.
-    pub async fn stop_all(&self, timeline: TimelineId, kill: bool) -> Result<Option<Error>> {
-        let slots = self.rows.all(Slot::of(timeline)).await?;
+    /// Kills the writer and the read-only computes that were started for `timeline`.
+    pub async fn kill_all(&self, timeline: TimelineId) -> Result<()> {
+        self.stop_in(&self.rows.all(Slot::of(timeline)).await?, true).await.map(drop)
+    }
+
+    /// Stops the computes of `slots`. Returns why that has lost unlogged data, if a host says that it has.
+    pub async fn stop_in(&self, slots: &[Slot], kill: bool) -> Result<Option<Error>> {
         let computes = slots.iter().flat_map(Slot::computes);
         let stops = join_all(computes.map(|compute| self.stop_and_tell_loss(compute, kill))).await;
         stops.into_iter().try_fold(None, |loss, stop| Ok(loss.or(stop?)))

@@ -62,6 +62,9 @@ pub struct Branch {
     /// bring back data that had been masked.
     #[serde(default)]
     pub rewinds: u32,
+    /// How often its computes were told to stop. A wake from before a stop must not undo it.
+    #[serde(default)]
+    pub stops: u32,
 }
 
 /// Whether writers of Silt 0.2 claim its timeline. Only `Disposable` ever changes, and only to

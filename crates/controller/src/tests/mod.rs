@@ -338,7 +338,7 @@ async fn users_computes_and_other_roles_cannot_make_a_role_s_calls() {
         let upload = Upload { reaches: START, new_bytes: 0 };
         let confirm =
             controller.confirm_upload(caller, tenant, shard, Generation(9), main.id, upload);
-        let wake = controller.wake(caller, node, login.clone(), Password(String::new()));
+        let wake = controller.wake(caller, node, login.clone(), Password(String::new()), None);
         let outcomes = [
             (Role::Acceptor, kind(controller.heartbeat(caller, beat, None).await)),
             (Role::Acceptor, kind(controller.mark_disk(caller, member, 1, true).await)),

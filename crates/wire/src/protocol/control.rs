@@ -220,6 +220,8 @@ pub struct Lookup {
     /// The compute, if one runs or is starting. A change of the password stops and fences it, so a
     /// client that proves `password` may be attached to it without asking again.
     pub placement: Option<Placement>,
+    /// How often the branch was told to stop.
+    pub stops: Option<u32>,
 }
 
 /// What a shard's owner has put in object storage for one timeline.
@@ -288,8 +290,9 @@ crate::service! {
     fn password(login: Login) -> Lookup;
 
     /// From a gateway: the compute for `login`, started if need be. Fails with `Denied` unless
-    /// `proven` is still the password.
-    fn wake(gateway: NodeName, login: Login, proven: Password) -> Placement;
+    /// `proven` is still the password. The call may be served long after its client has gone, so it
+    /// starts none and fails with `Superseded` if the branch's `stops` are no longer those of the look-up.
+    fn wake(gateway: NodeName, login: Login, proven: Password, stops: Option<u32>) -> Placement;
 
     /// From a gateway: the host's word that the compute is over, in case no controller hears that host.
     fn note_over(placement: Placement) -> ();

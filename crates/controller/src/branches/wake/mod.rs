@@ -48,6 +48,8 @@ pub enum Occasion<'a> {
         role: &'a str,
         proven: &'a Password,
         at: Option<Lsn>,
+        /// As of the login's look-up.
+        stops: Option<u32>,
     },
     Start(RequestId),
     /// Starts a new writer even if there is one.
@@ -178,6 +180,7 @@ impl Waker {
             Ok(Lookup {
                 password: self.logins.password(&branch, &login.role, login.at)?,
                 placement: compute.map(|it| it.placement()),
+                stops: Some(branch.stops),
             })
         });
         look_up.await
@@ -303,6 +306,7 @@ impl Waker {
             if let Occasion::Login { role, at, .. } = occasion {
                 check_login(&transaction, &tenant, &branch, role, at).await??;
             }
+            let mut is_overtaken = matches!(occasion, Occasion::Login { stops: Some(seen), .. } if seen != branch.stops);
             let reserved = match occasion {
                 Occasion::Login { role, proven, at, .. }
                     if self.logins.password(&branch, role, at)? != *proven =>
@@ -318,18 +322,28 @@ impl Waker {
                     Ok(reserved)
                 }
                 Occasion::Takeover(request) => {
-                    let is_first = Receipt::find(&transaction, request).await?.is_none();
-                    transaction.put(&Receipt::new(request));
+                    let receipt = Receipt::find(&transaction, request).await?;
+                    let (is_first, stops) = (receipt.is_none(), Some(branch.stops.to_string()));
+                    let made = receipt.and_then(|it| it.made).or(stops.clone());
+                    is_overtaken = made != stops;
+                    transaction.put(&Receipt { made, ..Receipt::new(request) });
                     if is_first {
                         path.audit(request, "compute.takeover").record(&transaction);
                     }
                     self.reserve_writer(&transaction, timeline, is_first, hints).await
                 }
                 _ => self.reserve_writer(&transaction, timeline, false, hints).await,
-            };
+            }?;
+            if let (Occasion::Start(request), Some(_)) = (occasion, &reserved.fresh) {
+                // It has a receipt only once it has been answered.
+                is_overtaken = Receipt::find(&transaction, request).await?.is_some();
+            }
+            if is_overtaken && reserved.fresh.is_some() {
+                return Err(Error::superseded(format_args!("{path} has stopped since that request")));
+            }
             let (is_fork, is_protected) = (branch.is_fork(), branch.safeguards.is_protected);
             Ok((
-                reserved?,
+                reserved,
                 Woken {
                     path,
                     is_fork,

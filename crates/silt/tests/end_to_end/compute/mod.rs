@@ -10,6 +10,7 @@ mod fills;
 mod full_scratch;
 mod host;
 mod interruptions;
+mod late_copies;
 mod library;
 mod limits;
 mod local_state;

@@ -73,7 +73,7 @@ async fn no_node_lets_a_compute_touch_another_tenant() {
     let login = || "app.shop.main".parse().unwrap();
     assert_denied(controller.password(login()).await);
     assert_denied(
-        controller.wake("gateway-1".parse().unwrap(), login(), Password(String::new())).await,
+        controller.wake("gateway-1".parse().unwrap(), login(), Password(String::new()), None).await,
     );
     assert_denied(controller.membership(shop.tenant, shop.timeline.id).await);
     let server = "pageserver-1".parse().unwrap();
