@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silt_api::{CreateToken, Timestamp};
-use silt_base::{Error, Result, TenantId, TokenId};
+use silt_base::{Context, Error, Result, TenantId, TokenId};
 use silt_wire::{Principal, Secrets};
 
 use crate::cluster::Clocks;
@@ -51,10 +51,18 @@ impl Tokens {
             None => self.rows.transact(check).await?,
         };
         let source = source.map(|(source, _)| source);
-        match expires_at.filter(|end| *end <= self.latest_time()) {
-            Some(end) => Err(Error::denied(format_args!("the token expired at {end}"))),
-            None => Ok(Caller { token: id, key_date, tenant, is_forks_only, source, address }),
+        if let Some(end) = expires_at {
+            // An operator may be needed to bring the acceptors back.
+            if tenant.is_some() && end > self.latest_time() {
+                Box::pin(self.clocks.require_comparison())
+                    .await
+                    .context("check the token's expiry")?;
+            }
+            if end <= self.latest_time() {
+                return Err(Error::denied(format_args!("the token expired at {end}")));
+            }
         }
+        Ok(Caller { token: id, key_date, tenant, is_forks_only, source, address })
     }
 
     /// The later of this controller's time and the cluster's, so that neither alone prolongs a token.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use silt_api::Timestamp;
-use silt_base::{NodeName, Result};
+use silt_base::{Error, NodeName, Result};
 use silt_wire::health::read_clock;
 use silt_wire::{Dialer, Role};
 
@@ -41,6 +41,15 @@ impl Clocks {
     pub fn correction(&self) -> Option<Timestamp> {
         let (cluster, own) = (self.cluster.lock().as_ref()?.offset, self.own());
         own.differs_from(cluster).then(|| cluster.time_at(self.instant()))
+    }
+
+    /// Fails unless this controller's clock has been compared with others, or can be now.
+    pub async fn require_comparison(&self) -> Result<()> {
+        self.now().await?;
+        match self.cluster.lock().is_some() {
+            true => Ok(()),
+            false => Err(Error::unavailable("too few acceptors answer to tell the time")),
+        }
     }
 
     /// For a compute's credentials. A date that is too late would let them outlive a tombstone.

@@ -219,9 +219,7 @@ async fn a_slow_controller_refuses_an_expired_token() {
     ask(&valid).await.unwrap();
 }
 
-/// An open bug: see the README's known issues.
 #[tokio::test]
-#[should_panic(expected = "the expired token works")]
 async fn a_slow_controller_that_has_read_no_other_clock_refuses_an_expired_token() {
     let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
     let [expired, valid] = expired_and_valid_tokens(&shop).await;
@@ -229,7 +227,27 @@ async fn a_slow_controller_that_has_read_no_other_clock_refuses_an_expired_token
         shop.cluster.kill_node(&format!("acceptor-{number}")).await;
     }
     shop.set_clock(CONTROLLER, -3600).await;
-    let ask = async |token| shop.api.with_token(Some(token)).tenant("shop").await;
-    until("it answers", async || ask(&valid).await.is_ok()).await;
+    let api = shop.api.retrying_for(std::time::Duration::ZERO);
+    let ask = async |token| api.with_token(Some(token)).tenant("shop").await;
+    shop.api.tenant("shop").await.unwrap();
     assert!(ask(&expired).await.is_err(), "the expired token works");
+    for number in 1..=3 {
+        shop.cluster.start_node(&format!("acceptor-{number}")).await;
+    }
+    until("it has compared", async || ask(&valid).await.is_ok()).await;
+    assert!(ask(&expired).await.is_err(), "the expired token works");
+}
+
+/// An open bug: see the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "the expired token works")]
+async fn such_a_controller_refuses_an_operator_s_expired_token() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let api = shop.api.with_token(Some(&shop.cluster.silt("token create --ttl 1s").await));
+    until("it has expired", async || api.tenant("shop").await.is_err()).await;
+    for number in 1..=3 {
+        shop.cluster.kill_node(&format!("acceptor-{number}")).await;
+    }
+    shop.set_clock(CONTROLLER, -3600).await;
+    assert!(api.tenant("shop").await.is_err(), "the expired token works");
 }
