@@ -11,7 +11,10 @@ use super::delete::record_deletion;
 use super::protection::check_unprotected;
 use super::{BranchPath, Branches, new_branch, put_branch, taken};
 use crate::history;
-use crate::rows::{Branch, Change, Receipt, RequestId, Safeguards, Sanitized, Timeline};
+use crate::rows::{
+    Branch, Change, Cluster, EmptyImage, Key, Receipt, RequestId, Safeguards, Sanitized, Tenant,
+    Timeline,
+};
 
 impl Branches {
     /// Makes a branch that forks from the tenant's image, as `main` once did. It shares no history,
@@ -32,7 +35,7 @@ impl Branches {
                 (None, None) => {}
             }
             // An earlier release's image has ways to a superuser.
-            if tenant.owns_image || tenant.policy.sanitized != Sanitized::Always {
+            if tenant.owns_image || !self.has_sound_image(&tenant).await? {
                 return Err(Error::conflict(format_args!(
                     "{} cannot be refreshed: it was made of a server's files or by an earlier \
                      release, so it has no empty state to start from. Make a tenant that can, with \
@@ -61,6 +64,17 @@ impl Branches {
             Ok((branch, Some(grant)))
         });
         Ok(create.await?.0)
+    }
+
+    /// Whether the tenant's empty image was made under the present rules.
+    async fn has_sound_image(&self, tenant: &Tenant) -> Result<bool> {
+        if tenant.policy.sanitized != Sanitized::InPart {
+            return Ok(tenant.policy.sanitized == Sanitized::Always);
+        }
+        let first = self.rows.get(&Key::<Cluster>::all()).await?.and_then(|it| it.current_image());
+        let others = self.rows.all(Key::<EmptyImage>::all()).await?;
+        let mut current = others.iter().filter_map(EmptyImage::current_image).chain(first);
+        Ok(current.any(|image| image.id == tenant.facts.image))
     }
 
     /// Points `path` at a fork of the head of another branch, and purges that if it was made empty. As
