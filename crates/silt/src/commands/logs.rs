@@ -47,3 +47,8 @@ pub fn printable(text: &str) -> String {
     }
     shown
 }
+
+/// Like [`printable`], but line breaks stay.
+pub fn printable_lines(text: &str) -> String {
+    Vec::from_iter(text.split('\n').map(printable)).join("\n")
+}

@@ -12,6 +12,7 @@ use silt_postgres::image::{CLOSE_DATABASES, OPEN_DATABASES, Sanitizer, Superuser
 use tokio::task::spawn_blocking;
 
 use super::connect::postgres_client;
+use super::logs::{printable, printable_lines};
 use crate::context::Context;
 
 /// A session keeps a role that it has set, even once it may no longer set it.
@@ -100,12 +101,15 @@ impl Sanitize {
                 }
             }
         }
-        let lines = removed.iter().map(|what| format!("Sanitized {what}\n")).collect::<String>();
+        let lines = removed
+            .iter()
+            .map(|what| format!("Sanitized {}\n", printable(what)))
+            .collect::<String>();
         if !failures.is_empty() {
             eprint!("{lines}");
             return Err(Error::conflict(format_args!(
                 "the other branches are sanitized; mend or delete these, and run this again:\n{}",
-                failures.join("\n")
+                printable_lines(&failures.join("\n"))
             )));
         }
         let sanitized = self.branch.is_none() || !client.tenant(tenant).await?.needs_sanitizing;

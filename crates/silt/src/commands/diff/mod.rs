@@ -137,7 +137,9 @@ impl Diff {
         let diff = changes.unified_diff().header(&self.old.label, &self.new.label).to_string();
         let is_same = diff.is_empty();
         let text = if is_same { "The schemas are the same." } else { diff.trim_end() };
-        context.output.show(&json!({ "same": is_same, "diff": diff }), text)?;
+        context
+            .output
+            .show(&json!({ "same": is_same, "diff": diff }), super::logs::printable_lines(text))?;
         Ok(ExitCode::from(u8::from(self.exit_code && !is_same)))
     }
 }
