@@ -126,6 +126,8 @@ pub struct NewSession {
     pub has_tls: bool,
     /// Neither an operator's nor the host's, so the tenant may read what its backend logs.
     pub is_tenants: bool,
+    /// The login is to fail if its role is a superuser.
+    pub refuses_superuser: bool,
     /// Where the client is, as its gateway sees it. The host's own sessions are local.
     pub address: Option<SocketAddr>,
 }

@@ -143,7 +143,12 @@ impl Compute {
             opening: Waited::default(),
             options: host.options.clone(),
             allotment: Mutex::new(host.scratch_disk.allot(tenant, closing.clone())),
-            sessions: Arc::new(Sessions::new(closing, postmaster.clone(), requests.clone())),
+            sessions: Arc::new(Sessions::new(
+                closing,
+                postmaster.clone(),
+                requests.clone(),
+                spec.is_app_ordinary,
+            )),
             displaced_at: OnceLock::new(),
             stop_advanced_at: Mutex::default(),
             roles: Roles::default(),

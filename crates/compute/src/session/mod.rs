@@ -36,6 +36,7 @@ pub struct Sessions {
     pub closing: Termination,
     postmaster: Arc<Postmaster>,
     requests: Arc<Requests>,
+    is_app_ordinary: bool,
     state: watch::Sender<State>,
 }
 
@@ -72,9 +73,14 @@ pub struct Session {
 }
 
 impl Sessions {
-    pub fn new(closing: Termination, postmaster: Arc<Postmaster>, requests: Arc<Requests>) -> Self {
+    pub fn new(
+        closing: Termination,
+        postmaster: Arc<Postmaster>,
+        requests: Arc<Requests>,
+        is_app_ordinary: bool,
+    ) -> Self {
         let state = State { slots: Vec::new(), clients: 0, last_closed: Instant::now() };
-        Self { closing, postmaster, requests, state: watch::Sender::new(state) }
+        Self { closing, postmaster, requests, is_app_ordinary, state: watch::Sender::new(state) }
     }
 
     /// How long there has been no client.
@@ -191,6 +197,7 @@ impl Session {
                 startup_packet,
                 has_tls: tls.is_some(),
                 is_tenants,
+                refuses_superuser: is_tenants && self.sessions.is_app_ordinary,
                 address: info.as_ref().map(|it| it.address),
             };
             postmaster.hand_over(&session, socket.as_fd(), theirs.as_fd()).await?;

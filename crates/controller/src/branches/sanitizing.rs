@@ -4,7 +4,7 @@
 //! bring it back. All of them still succeed, and an operator's URL still opens the result.
 
 use futures::future::join_all;
-use silt_api::SanitizedBranch;
+use silt_api::{FIRST_BRANCH, SanitizedBranch};
 use silt_base::{Error, Lsn, Result, TimelineId};
 use silt_wire::protocol::control::Login;
 
@@ -93,6 +93,16 @@ pub(super) async fn close(transaction: &Transaction, branch: &Branch) -> Result<
         transaction.put(&Timeline { sanitized_from: None, ..timeline });
     }
     Ok(())
+}
+
+/// Whether a compute must refuse `app` if that is a superuser. On a `main` that never went back, such
+/// rights have not been taken away since an operator gave them, and production may depend on them.
+pub(super) fn is_app_ordinary(tenant: &Tenant, branch: &Branch, is_read_only: bool) -> bool {
+    let is_present = branch.name == FIRST_BRANCH
+        && (branch.parent.is_none() || branch.has_superuser)
+        && branch.rewinds == 0
+        && !is_read_only;
+    !is_present && !branch.grants_superuser() && tenant.policy.sanitized != Sanitized::Never
 }
 
 /// Fails if `role` may not open `branch`, read-only if `at` is given. `transaction` has read `tenant`.

@@ -1,4 +1,4 @@
-//! Refuses a role whose `VALID UNTIL` has passed.
+//! Refuses a role whose `VALID UNTIL` has passed, and a superuser that a branch's password may not open.
 //!
 //! Postgres looks at that date only when it checks a password, which here is the gateway's job. The
 //! backend is about to read the role's row anyway, so checking it there costs a login nothing.
@@ -6,6 +6,7 @@
 use std::ffi::{CStr, c_int};
 use std::sync::OnceLock;
 
+use super::COMPUTE;
 use crate::postgres::logins::{self, AuthenticationHook, Port};
 use crate::postgres::parameters::{self, SetBy};
 
@@ -24,6 +25,9 @@ unsafe extern "C" fn on_login(port: *const Port, status: c_int) {
     let role = unsafe { logins::user_name(port) };
     if role != ADMIN_ROLE && unsafe { logins::has_expired(role) } {
         unsafe { logins::refuse_as_expired(role) };
+    }
+    if COMPUTE.get().is_some_and(|compute| compute.sessions.refuses_superuser()) {
+        unsafe { logins::refuse_if_superuser(role) };
     }
     if role != APP_ROLE {
         unsafe { parameters::allow(SetBy::Superusers) };

@@ -4,6 +4,10 @@ use std::ffi::{CStr, CString, c_char, c_int, c_void};
 
 use super::{function, major, raise, symbol};
 
+const FATAL: c_int = 22;
+/// SQLSTATE 28P01, at six bits a character.
+const INVALID_PASSWORD: c_int = 2 | 8 << 6 | ((b'P' - b'0') as c_int) << 12 | 1 << 24;
+
 /// `Port` in `libpq-be.h`, whose layout changes with most versions.
 pub type Port = c_void;
 
@@ -66,11 +70,28 @@ pub unsafe fn has_expired(role: &CStr) -> bool {
 /// # Safety
 /// As for [`has_expired`].
 pub unsafe fn refuse_as_expired(role: &CStr) {
-    const FATAL: c_int = 22;
-    /// SQLSTATE 28P01, at six bits a character.
-    const INVALID_PASSWORD: c_int = 2 | 8 << 6 | ((b'P' - b'0') as c_int) << 12 | 1 << 24;
     let message = [b"password authentication failed for user \"", role.to_bytes(), b"\""].concat();
     let message = CString::new(message).expect("no part holds a zero");
     // SAFETY: a fatal error exits the process, so nothing is left by `longjmp`.
     unsafe { raise(FATAL, INVALID_PASSWORD, &message) };
+}
+
+/// Ends the backend if the role is a superuser.
+///
+/// # Safety
+/// As for [`has_expired`].
+pub unsafe fn refuse_if_superuser(role: &CStr) {
+    // SAFETY: these are their types in `acl.h` and `miscadmin.h`. A fatal error exits the process.
+    unsafe {
+        if let Some(oid) = function::<extern "C" fn(*const c_char, bool) -> u32>(c"get_role_oid")
+            && let Some(is_superuser) = function::<extern "C" fn(u32) -> bool>(c"superuser_arg")
+            && is_superuser(oid(role.as_ptr(), true))
+        {
+            raise(
+                FATAL,
+                INVALID_PASSWORD,
+                c"this role is a superuser here: use `silt url --admin`",
+            );
+        }
+    }
 }

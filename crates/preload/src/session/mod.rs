@@ -58,6 +58,7 @@ struct Session {
     /// Whether TLS keys wait in that channel.
     has_unread_keys: bool,
     is_tenants: bool,
+    refuses_superuser: bool,
     replies: Replies,
     term: TermGuard,
     pipeline: Pipeline,
@@ -111,7 +112,7 @@ impl Sessions {
             Ok((0, _)) | Err(_) => exit(),
             Ok(received) => received,
         };
-        let NewSession { slot, startup_packet, has_tls, is_tenants, address } =
+        let NewSession { slot, startup_packet, has_tls, is_tenants, refuses_superuser, address } =
             decode(&message[..length]).ok_or(Errno::PROTO)?;
         let [client, channel] = <[OwnedFd; 2]>::try_from(descriptors).map_err(|_| Errno::MFILE)?;
         let slot = &self.control.sessions[slot as usize];
@@ -121,6 +122,7 @@ impl Sessions {
             channel: Some(channel),
             has_unread_keys: has_tls,
             is_tenants,
+            refuses_superuser,
             replies: Replies::default(),
             term: TermGuard::new(self.control.round_nanos_max.load(Relaxed)),
             pipeline: Pipeline::default(),
@@ -137,6 +139,10 @@ impl Sessions {
         let session = current.as_mut()?;
         session.read_keys(&self.tls);
         session.channel.take()
+    }
+
+    pub fn refuses_superuser(&self) -> bool {
+        lock(&self.current).as_ref().is_some_and(|session| session.refuses_superuser)
     }
 
     /// For a process that has just been forked: where it is to log, if it serves a tenant.

@@ -36,6 +36,9 @@ pub struct ComputeSpec {
     pub is_disposable: bool,
     /// `app` is to be a superuser, and the branch's ordinary password opens other superusers too.
     pub has_superuser: bool,
+    /// `app` may not log in while it is a superuser.
+    #[serde(default)]
+    pub is_app_ordinary: bool,
     /// The term of a claim whose holder has let go, or zero.
     pub released_claim: Term,
     /// Another host can be asked. One that is short of memory then answers `Conflict` soon, and

@@ -17,7 +17,7 @@ use silt_wire::protocol::control::{Login, Lookup, Password};
 
 pub use self::announcements::Announcements;
 use self::start::{Attempt, Preparation, Woken};
-use super::sanitizing::check_login;
+use super::sanitizing::{check_login, is_app_ordinary};
 use super::{BranchPath, Branches, Logins, is_for_a_run};
 use crate::admission::Admitted;
 use crate::cluster::hosts::{self, PlacementHints};
@@ -127,10 +127,17 @@ impl Waker {
         let (waker, tenant, name, host) =
             (self.clone(), tenant.clone(), branch.name.clone(), compute.host);
         let (disposability, has_superuser) = (branch.disposability, branch.grants_superuser());
+        let is_app_ordinary = is_app_ordinary(&tenant, &branch, false);
         tokio::spawn(async move {
             let path = BranchPath { tenant: &tenant, name: &name };
-            let branch =
-                Woken { path, is_fork: true, is_protected: false, disposability, has_superuser };
+            let branch = Woken {
+                path,
+                is_fork: true,
+                is_protected: false,
+                disposability,
+                has_superuser,
+                is_app_ordinary,
+            };
             let start = waker.start_ahead(branch, &compute, fresh, announcement);
             match waits::operation("start_ahead", start).await {
                 Ok(Attempt::Running(_)) => waker.nodes.roster().note_start(host, &[]),
@@ -300,7 +307,8 @@ impl Waker {
                 request.caller.require_access(&branch)?;
             }
             let tenant = path.tenant.check_alive(&transaction).await?;
-            if !matches!(occasion, Occasion::Login { at: Some(_), .. }) {
+            let is_read_only = matches!(occasion, Occasion::Login { at: Some(_), .. });
+            if !is_read_only {
                 tenant.check_room_to_write(branch.is_production())?;
             }
             if let Occasion::Login { role, at, .. } = occasion {
@@ -350,6 +358,7 @@ impl Waker {
                     is_protected,
                     disposability: branch.disposability,
                     has_superuser: branch.grants_superuser(),
+                    is_app_ordinary: is_app_ordinary(&tenant, &branch, is_read_only),
                 },
                 row,
             ))

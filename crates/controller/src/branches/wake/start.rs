@@ -34,6 +34,7 @@ pub(super) struct Woken<'a> {
     pub is_fork: bool,
     pub is_protected: bool,
     pub has_superuser: bool,
+    pub is_app_ordinary: bool,
     pub disposability: Disposability,
 }
 
@@ -226,6 +227,7 @@ impl Waker {
             is_fork,
             is_protected: branch.is_protected,
             has_superuser: branch.has_superuser,
+            is_app_ordinary: branch.is_app_ordinary,
             is_disposable: branch.disposability == Disposability::Disposable
                 && planted::is_on("forks-are-disposable"),
             released_claim,

@@ -2,6 +2,7 @@
 
 use reqwest::Method;
 use serde_json::{Value, json};
+use silt_testkit::Session;
 
 use super::Shop;
 
@@ -72,4 +73,36 @@ async fn no_branch_takes_a_superuser_along_to_the_name_main() {
     }
     cluster.silt("branch create shop/main --from plain").await;
     assert_eq!(shop.connect("main").await.value("show is_superuser").await, "off");
+}
+
+#[tokio::test]
+async fn rights_that_were_taken_from_app_do_not_come_back_with_the_past() {
+    let Shop { cluster, .. } = Shop::start().await;
+    let admin = cluster.connect("shop/main --admin").await;
+    admin.execute("alter role app superuser").await;
+    assert_eq!(cluster.connect("shop/main").await.value("show is_superuser").await, "on");
+    let then = cluster.lsn("shop/main").await;
+    admin.execute("alter role app nosuperuser").await;
+
+    let assert_refused = async |branch: &str| {
+        let refusal = Session::try_connect(&cluster.url(branch).await).await.err();
+        assert!(refusal.is_some_and(|it| it.contains("is a superuser")), "{branch}");
+    };
+    assert_refused(&format!("shop/main --at {then}")).await;
+    cluster.silt(&format!("branch create shop/pr --at {then}")).await;
+    assert_refused("shop/pr").await;
+    cluster.silt(&format!("branch restore shop/main --at {then}")).await;
+    assert_refused("shop/main").await;
+    cluster.connect("shop/main --admin").await.execute("alter role app nosuperuser").await;
+    cluster.connect("shop/main").await;
+}
+
+#[tokio::test]
+async fn a_needless_sanitizing_leaves_a_tenant_its_empty_state_for_a_refresh() {
+    let shop = Shop::start().await;
+    shop.cluster.silt("tenant sanitize shop").await;
+    let (token, path) =
+        (shop.cluster.secret("operator.token"), "/v1/tenants/shop/branches/load/create-empty");
+    let (status, text) = shop.send(&token, Method::POST, path, json!({})).await;
+    assert_eq!(status, 200, "{text}");
 }

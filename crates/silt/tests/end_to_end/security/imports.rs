@@ -205,9 +205,9 @@ async fn a_tenant_that_already_has_them_is_sanitized_in_place() {
     cluster.connect("shop/old").await.execute(trap).await;
     // An earlier release let an extension's script spring it, with this result.
     cluster.connect("shop/old --admin").await.execute("ALTER ROLE app SUPERUSER").await;
-    let sprung = "CREATE EXTENSION citext; GRANT admin TO etl;
+    let sprung = "SET SESSION AUTHORIZATION app; CREATE EXTENSION citext; GRANT admin TO etl;
         ALTER DATABASE app SET standard_conforming_strings = off";
-    cluster.connect("shop/old").await.execute(sprung).await;
+    cluster.connect("shop/old --admin").await.execute(sprung).await;
 
     assert!(cluster.silt("tenant sanitize shop").await.contains("shop/old, app: DROP EVENT"));
     assert_eq!(cluster.silt("tenant sanitize shop").await, "0 changes to shop.");
