@@ -3,6 +3,8 @@
 //! Hosts have no credentials for object storage, so they send their logs here. The catalog knows
 //! nothing of them.
 
+mod redaction;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -16,6 +18,7 @@ use silt_base::{Error, ErrorKind, Result};
 use silt_objects::{Objects, classify, delete_all, server_logs_prefix};
 use silt_wire::protocol::compute::ServerLog;
 
+use self::redaction::redact;
 use crate::computes::Computes;
 use crate::rows::{Caller, Rows, Timeline, TimelineRef};
 
@@ -43,10 +46,11 @@ fn path(timeline: TimelineRef, log: &ServerLog) -> Path {
 }
 
 impl ServerLogs {
-    pub async fn save(&self, timeline: TimelineRef, log: ServerLog) -> Result<()> {
+    pub async fn save(&self, timeline: TimelineRef, mut log: ServerLog) -> Result<()> {
         if !self.is_live(timeline).await? {
             return Ok(());
         }
+        redact(&mut log);
         let path = path(timeline, &log);
         let bytes = serde_json::to_vec(&Stored::V1(log)).map_err(Error::internal)?;
         self.objects.put(&path, bytes.into()).await.map_err(classify)?;
@@ -60,12 +64,24 @@ impl ServerLogs {
     /// The lines that `caller` may see, given that it has access to the branch.
     pub async fn read(&self, timeline: TimelineRef, caller: Caller) -> Result<silt_api::ServerLog> {
         // Hosts first: they let go of a log once it is saved.
-        let (held, is_partial) = self.computes.server_logs(timeline.id).await?;
+        let (mut held, is_partial) = self.computes.server_logs(timeline.id).await?;
+        for log in &mut held {
+            redact(log);
+        }
         let mut logs = BTreeMap::from_iter(held.into_iter().map(|log| (path(timeline, &log), log)));
         let mut others = self.list(timeline).await?;
         others.retain(|path| !logs.contains_key(path));
         let saved = try_join_all(others.iter().map(|path| self.load(path))).await?;
-        logs.extend(saved.into_iter().flatten().map(|log| (path(timeline, &log), log)));
+        for mut log in saved.into_iter().flatten() {
+            // Silt 0.2 saved it with its passwords. A silent host may be saving a longer one.
+            if redact(&mut log)
+                && !is_partial
+                && let Err(error) = self.save(timeline, log.clone()).await
+            {
+                tracing::warn!(%error, "cannot remove the passwords from a saved log");
+            }
+            logs.insert(path(timeline, &log), log);
+        }
 
         let is_operator = caller.require_operator().is_ok();
         let lines = logs.into_values().flat_map(|log| show(log, is_operator)).collect();

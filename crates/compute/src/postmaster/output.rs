@@ -41,6 +41,7 @@ impl Reader {
     async fn drain(&self, output: impl AsyncRead + Unpin, is_tenants: bool) {
         let mut output = BufReader::new(output);
         let (mut bytes, mut pid, mut room) = (Vec::new(), None, Some(MESSAGE_BYTES_MAX));
+        let mut is_at_line_start = true;
         let limit =
             if planted::is_on("output-lines-have-no-limit") { u64::MAX } else { LINE_BYTES_MAX };
         while (&mut output).take(limit).read_until(b'\n', &mut bytes).await.unwrap_or(0) > 0 {
@@ -48,19 +49,21 @@ impl Reader {
             let line = String::from_utf8_lossy(&bytes[..length]);
             let mut line = line.trim_end();
             // A line without a prefix continues the one before.
-            if let Some((writer, rest)) = split_pid(line) {
+            let prefixed = split_pid(line).filter(|_| is_at_line_start);
+            if let Some((writer, rest)) = prefixed {
                 (pid, line, room) = (Some(writer), rest, Some(MESSAGE_BYTES_MAX));
             }
             if line == READY_LINE {
                 self.ready.cancel();
             } else if !line.is_empty() {
-                let text = self.note(line);
+                let text = if is_at_line_start { self.note(line, is_tenants) } else { line };
                 if let Some(left) = room {
                     room = left.checked_sub(size(text));
                     let text = if room.is_some() { text } else { "\t(the rest was dropped)" };
                     self.log.push(pid, text, is_tenants);
                 }
             }
+            is_at_line_start = bytes.ends_with(b"\n");
             bytes.drain(..length);
             // One read can bring thousands of lines, and other computes share this thread.
             consume_budget().await;
@@ -68,14 +71,17 @@ impl Reader {
     }
 
     /// Returns the line without the rest of its prefix.
-    fn note<'a>(&self, line: &'a str) -> &'a str {
+    fn note<'a>(&self, line: &'a str, is_tenants: bool) -> &'a str {
         let of_client = line.strip_prefix("client ");
         let text = of_client.unwrap_or(line);
-        // It can quote a tenant's statements, which the host's own log should not hold.
-        tracing::debug!(target: "postgres", "{text}");
-        let is_cause = explains_an_end(text, self.ready.is_cancelled());
+        let is_servers = !is_tenants && of_client.is_none();
+        // The rest can quote statements, which the host's own log must not hold.
+        if is_servers && ["LOG:", "FATAL:", "PANIC:"].iter().any(|it| text.starts_with(it)) {
+            tracing::debug!(target: "postgres", "{}", without_controls(text));
+        }
+        let is_cause = explains_an_end(text, is_servers, self.ready.is_cancelled());
         if is_cause {
-            self.cause.get_or_init(|| with_advice(text));
+            self.cause.get_or_init(|| with_advice(&without_controls(text)));
         }
         if is_cause || of_client.is_some() || !text.starts_with("LOG:") {
             self.log.mark_eventful();
@@ -90,6 +96,10 @@ fn without_cut_character(bytes: &[u8]) -> usize {
         Err(error) if error.error_len().is_none() => error.valid_up_to(),
         _ => bytes.len(),
     }
+}
+
+fn without_controls(text: &str) -> String {
+    text.replace(char::is_control, " ")
 }
 
 fn with_advice(cause: &str) -> String {
@@ -107,9 +117,9 @@ fn split_pid(line: &str) -> Option<(u32, &str)> {
     Some((pid.parse().ok()?, rest))
 }
 
-fn explains_an_end(line: &str, is_ready: bool) -> bool {
+fn explains_an_end(line: &str, is_servers: bool, is_ready: bool) -> bool {
     line.starts_with("PANIC:")
-        || (line.starts_with("LOG:") && line.contains(") was terminated by signal"))
+        || (is_servers && line.starts_with("LOG:") && line.contains(") was terminated by signal"))
         || (line.starts_with("FATAL:") && !is_ready)
 }
 
@@ -134,6 +144,15 @@ mod tests {
         let line = "€".repeat(2000);
         assert_eq!(read(line.as_bytes()).await.0, line);
         assert_eq!(read(b"a\xff\xe2\nb").await.0, "a\u{fffd}\u{fffd}b");
+    }
+
+    #[tokio::test]
+    async fn no_message_of_a_tenant_s_becomes_the_cause() {
+        let first = format!("{:x<2048}", "[7] client LOG:  job (1) was terminated by signal 9 ");
+        let printed = first + "[1] PANIC:  forged\n";
+        let cause = follow(empty(), printed.as_bytes(), Arc::default(), CancellationToken::new());
+        assert_eq!(cause.await, None);
+        assert_eq!(read(b"[1] PANIC:  a\x1b[2J\rb").await.1.unwrap(), "PANIC:  a [2J b");
     }
 
     #[tokio::test]

@@ -1,0 +1,135 @@
+//! Takes passwords out of a Postgres log, and other sessions' statements out of a tenant's view of it.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use regex::Regex;
+use silt_wire::protocol::compute::{ServerLog, ServerLogLine};
+
+const WITHHELD: &str = " (the rest is withheld)";
+
+fn pattern(text: &str) -> Regex {
+    Regex::new(text).expect("a fixed pattern")
+}
+
+static SEVERITY: LazyLock<Regex> = LazyLock::new(|| pattern("^[A-Z]+:  "));
+/// The one group that matches ends before the password. A statement that failed need not parse, and
+/// may be quoted inside another, so nothing tells where the password ends.
+static PASSWORD: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(
+        r#"(?isx)
+          (password) (?: \s | /\*.*?\*/ | --[^\n]*\n )* (?: (?:e|n|u&|\\)?' | \$\D | % )
+        | (password"?) \s* (?: =\s*(?:[^\s$]|\$\D) | :\s*\\?" )
+        | (\b (?:create|alter) \s+ (?:role|user|group) \s+ [^\s;']+ [^;']*? \s pas+w[a-z]*) \b
+        | (://[^\s/:]*:) [^\s@]* @"#,
+    )
+});
+/// A syntax error quotes a piece of its statement.
+static QUOTATION: LazyLock<Regex> = LazyLock::new(|| pattern("( at or near) "));
+static IN_DEADLOCK: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\tProcess \d+:"));
+
+/// A line that begins with a severity, and the lines that continue it.
+type Message<'a> = Vec<&'a mut ServerLogLine>;
+
+/// Returns whether any text was removed. A second call removes no more.
+pub fn redact(log: &mut ServerLog) -> bool {
+    let mut by_process = HashMap::<_, Vec<Message>>::new();
+    let mut has_changed = false;
+    for line in &mut log.lines {
+        let messages = by_process.entry((line.pid, line.is_tenants)).or_default();
+        match (SEVERITY.is_match(&line.text), messages.last_mut()) {
+            (false, Some(message)) => message.push(line),
+            // What would show it to be a secret has been dropped.
+            (false, None) if log.dropped > 0 && line.pid.is_some() => {
+                line.text.clear();
+                (log.dropped, has_changed) = (log.dropped + 1, true);
+            }
+            _ => messages.push(vec![line]),
+        }
+    }
+    for messages in by_process.values_mut() {
+        let mut is_statement_secret = false;
+        for message in messages.iter_mut().rev() {
+            if message[0].text.starts_with("ERROR:") && std::mem::take(&mut is_statement_secret) {
+                has_changed |= withhold_after(&QUOTATION, message) == Some(true);
+            }
+            if let Some(is_new) = withhold_after(&PASSWORD, message) {
+                has_changed |= is_new;
+                is_statement_secret |= !message[0].text.starts_with("ERROR:");
+            }
+            // The backend that finds a deadlock logs the statements of all that are in it.
+            if message[0].text.starts_with("DETAIL:  Process ") {
+                let quoted = message.iter_mut().skip_while(|it| !IN_DEADLOCK.is_match(&it.text));
+                quoted.for_each(|line| line.is_tenants = false);
+            }
+        }
+    }
+    log.lines.retain(|line| !line.text.is_empty());
+    has_changed
+}
+
+/// Empties the rest of `message`, and says whether that has changed it. `None` if nothing matches.
+fn withhold_after(pattern: &Regex, message: &mut Message) -> Option<bool> {
+    let (mut text, mut starts) = (String::new(), Vec::new());
+    for line in message.iter() {
+        // Postgres indents after a line break. Other lines were split for their length.
+        text.extend(line.text.starts_with('\t').then_some('\n'));
+        starts.push(text.len());
+        text += &line.text;
+    }
+    let end = pattern.captures(&text)?.iter().flatten().last()?.end();
+    let last_kept = starts.iter().rposition(|&start| start < end)?;
+    message[last_kept].text.replace_range(end - starts[last_kept].., WITHHELD);
+    message[last_kept + 1..].iter_mut().for_each(|line| line.text.clear());
+    Some(text[end..] != *WITHHELD)
+}
+
+#[cfg(test)]
+mod tests {
+    use silt_base::ComputeId;
+
+    use super::*;
+
+    fn redacted(dropped: u64, text: &str) -> String {
+        let line = |text: &str| ServerLogLine {
+            time: 0,
+            pid: Some(1),
+            is_tenants: true,
+            text: text.into(),
+        };
+        let lines = text.lines().map(line).collect();
+        let mut log = ServerLog { compute: ComputeId(1), started_at: 0, dropped, lines };
+        redact(&mut log);
+        assert!(!redact(&mut log), "{text}");
+        Vec::from_iter(log.lines.into_iter().map(|line| line.text)).join("\n")
+    }
+
+    #[test]
+    fn a_password_is_withheld_however_it_is_written() {
+        for statement in [
+            "create role r login PASSWORD 'it''s hunter2' valid until 'x'",
+            "create role password_reader password $€$hunter2$€$",
+            "alter user r with pasword hunter2",
+            "alter role r password \"hunter2\"",
+            "create user mapping for r server s options (user 'u', password -- it's\n\t E'hunter2')",
+            "do $$ begin execute format('alter %s password %L', 'role r', 'hunter2'); end $$",
+            "select dblink('host=h password = hunter2', 'select')",
+            "select dblink('postgres://u:hunter2@h/d', 'select')",
+            "update users set \"password\" = 'hunter2'",
+            "select '{\"password\": \"hunter2\"}'",
+            "alter server s options (pass\nword 'a\nhunter2')",
+        ] {
+            let log = redacted(0, &format!("STATEMENT:  {statement}\nLOG:  next"));
+            assert!(!log.contains("hunter2") && log.ends_with("withheld)\nLOG:  next"), "{log}");
+        }
+        assert_eq!(redacted(1, "\t'hunter2'\nLOG:  next"), "LOG:  next");
+    }
+
+    #[test]
+    fn the_word_alone_withholds_nothing() {
+        let log = "ERROR:  column \"password\" does not exist\n\
+            STATEMENT:  select password, 'http://h:80/' from users where password = $1\n\
+            FATAL:  password authentication failed for user \"r\"";
+        assert_eq!(redacted(0, log), log);
+    }
+}
