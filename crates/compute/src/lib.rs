@@ -14,6 +14,7 @@
 //! | `host` | answers the controller, and admits and owns the computes |
 //! | `compute` | joins the parts of one compute |
 //! | `legacy` | keeps clients from the BRIN indexes that Silt 0.1 may have left stale |
+//! | `remnants` | removes old statistics and dead rows, before a token is confined to the branch |
 //! | `stop` | shuts Postgres down, and saves unlogged relations and sequences |
 //! | `session` | hands a client's socket to Postgres, and has the last word on it |
 //! | `requests` | answers the library that is preloaded into Postgres |
@@ -37,6 +38,7 @@ mod memory;
 mod metrics;
 mod options;
 mod postmaster;
+mod remnants;
 mod requests;
 mod scratch_disk;
 mod session;

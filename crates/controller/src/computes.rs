@@ -5,6 +5,7 @@
 
 mod asynchronous;
 mod legacy;
+mod lost_readers;
 mod stops;
 
 use std::collections::{HashMap, HashSet};
@@ -23,6 +24,7 @@ use crate::cluster::{Nodes, Shards};
 use crate::history;
 use crate::rows::{self, Compute, Key, Row, Rows, Slot, Timeline, Transaction};
 
+const REWRITE_WITHIN: Duration = Duration::from_hours(24);
 /// For calls that a live host answers at once.
 const PROMPT_ANSWER: Duration = Duration::from_secs(2);
 /// A compute that its host has not heard of by now was recorded by a controller that then failed.
@@ -72,6 +74,12 @@ impl Computes {
     pub async fn protect(&self, compute: &Compute, is_protected: bool) -> Result<()> {
         let host = self.host(compute).with_timeout(PROMPT_ANSWER);
         self.nodes.unless_down(compute.host, host.protect(compute.id, is_protected)).await
+    }
+
+    /// Has a writer remove what its branch still holds of earlier values.
+    pub async fn remove_remnants(&self, writer: &Compute, rewrites: bool) -> Result<()> {
+        let host = self.host(writer).with_timeout(REWRITE_WITHIN);
+        self.nodes.unless_down(writer.host, host.remove_remnants(writer.id, rewrites)).await
     }
 
     pub fn has_lost_host(&self, compute: &Compute) -> bool {
@@ -230,6 +238,9 @@ impl Computes {
     async fn end_lease(&self, compute: &Compute, ending: Ending) -> Result<()> {
         let record = self.rows.transact(|transaction| async move {
             note(&transaction, compute, ending).await?;
+            if ending == Ending::Unheard {
+                self.note_if_reader(&transaction, compute).await?;
+            }
             remove(&transaction, compute).await
         });
         record.await

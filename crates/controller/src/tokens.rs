@@ -72,6 +72,7 @@ impl Tokens {
     }
 
     /// Returns the token with its secret. A repeat of the request makes the same token.
+    /// `wanted` has passed [`check_request`].
     pub async fn create(
         &self,
         tenant: Option<&Tenant>,
@@ -80,20 +81,9 @@ impl Tokens {
         request: RequestId,
     ) -> Result<(Token, silt_wire::Token)> {
         let CreateToken { note, forks_only: is_forks_only, ttl_seconds, .. } = wanted;
-        if *is_forks_only && tenant.is_none() {
-            return Err(Error::invalid("a forks-only token needs a tenant"));
-        }
-        if wanted.from.is_some() && !is_forks_only {
-            return Err(Error::invalid("only a forks-only token can be confined to one branch"));
-        }
         let source = source.zip(wanted.from.clone());
         let expires_at = ttl_seconds.map(|ttl| Timestamp::now() + Duration::from_secs(ttl));
         let limits = &TokenLimits { is_forks_only: *is_forks_only, expires_at, source };
-        if note.chars().count() > NOTE_LENGTH_MAX {
-            return Err(Error::invalid(format_args!(
-                "a note has at most {NOTE_LENGTH_MAX} letters"
-            )));
-        }
         let create = self.rows.transact(|transaction| async move {
             if let Some(receipt) = Receipt::find(&transaction, request).await? {
                 let id = receipt.made.unwrap_or_default().parse()?;
@@ -156,6 +146,19 @@ impl Tokens {
         });
         revoke.await
     }
+}
+
+pub fn check_request(wanted: &CreateToken) -> Result<()> {
+    if wanted.forks_only && wanted.tenant.is_none() {
+        return Err(Error::invalid("a forks-only token needs a tenant"));
+    }
+    if wanted.from.is_some() && !wanted.forks_only {
+        return Err(Error::invalid("only a forks-only token can be confined to one branch"));
+    }
+    if wanted.note.chars().count() > NOTE_LENGTH_MAX {
+        return Err(Error::invalid(format_args!("a note has at most {NOTE_LENGTH_MAX} letters")));
+    }
+    Ok(())
 }
 
 /// A tenant's token belongs in that tenant's log, and an operator's in the cluster's.

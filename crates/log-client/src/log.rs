@@ -9,8 +9,8 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use silt_base::waits::{self, On, Wait, Waits};
 use silt_base::{
-    Context, Error, ErrorKind, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId,
-    TimelineSpec,
+    Context, Error, ErrorKind, Lsn, Member, Membership, NodeName, Result, TenantId, Term,
+    TimelineId, TimelineSpec,
 };
 use silt_consensus::quorum::{self, Statuses};
 use silt_consensus::{
@@ -120,12 +120,18 @@ impl Log {
         Ok(self.achieve(Goal::Head).await?.position)
     }
 
-    /// Like [`Self::head`], but fails as `Superseded` if the log was sealed before the call.
-    pub async fn head_unless_sealed(&self) -> Result<Lsn> {
-        let Some(membership) = self.membership() else { return self.empty_end(Goal::Head).await };
+    /// Like [`Self::head`], but fails as `Superseded` if the log was sealed before the call. It
+    /// comes with a term, which is at least that of every election that was over before the call.
+    pub async fn head_unless_sealed(&self) -> Result<(Lsn, Term)> {
+        let Some(membership) = self.membership() else {
+            return Ok((self.empty_end(Goal::Head).await?, Term(0)));
+        };
         let (head, operation) = self.run(Goal::Head, Candidacy::default(), membership).await?;
         let is_open = operation.timeline_state() == TimelineState::Open;
-        is_open.then_some(head.position).ok_or_else(|| Error::superseded("its log has been sealed"))
+        let term = operation.statuses().values().map(|it| it.history.term()).max();
+        is_open
+            .then_some((head.position, term.unwrap_or_default()))
+            .ok_or_else(|| Error::superseded("its log has been sealed"))
     }
 
     /// Fences the present writer, if there is one, and leaves the log open to the next.

@@ -79,7 +79,8 @@ impl Client {
     }
 
     pub async fn create_token(&self, request: &CreateToken) -> Result<Token> {
-        self.call(Method::POST, &["tokens"], json(request)).await
+        let patience = if request.from.is_some() { patiently } else { nothing };
+        self.call(Method::POST, &["tokens"], |call| patience(call).json(request)).await
     }
 
     pub async fn tokens(&self) -> Result<Vec<Token>> {

@@ -117,6 +117,22 @@ impl compute::Service for Calls {
         compute.wal.save_asynchronous_commits(|| compute.sessions.connect_host()).await
     }
 
+    async fn remove_remnants(
+        &self,
+        caller: &Principal,
+        id: ComputeId,
+        rewrites: bool,
+    ) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        let entry = self.0.roster.lock().find(id)?;
+        let compute = entry.started().await?;
+        let remove = async {
+            compute.repaired.wait().await.clone()?;
+            crate::remnants::remove(&compute.sessions, rewrites).await
+        };
+        entry.closing.interrupt(compute.termination().guard(Box::pin(remove))).await??
+    }
+
     async fn forget(&self, caller: &Principal, timeline: TimelineId, is_read: bool) -> Result<()> {
         caller.require(&[Role::Controller])?;
         if !is_read {

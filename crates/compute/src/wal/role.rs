@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use silt_base::{Error, ErrorKind, Lsn, Result, planted};
+use silt_base::{Error, ErrorKind, Lsn, Result, Term, planted};
 use silt_consensus::{Candidacy, ClaimHolder};
 use silt_log_client::{Acceptors, Log, Writer, WriterOptions};
 use silt_wire::protocol::compute::ComputeSpec;
@@ -20,10 +20,12 @@ pub enum Role {
     /// Shows one LSN, whatever comes after it.
     Reader,
     /// Should write, but the acceptors have no room even for its first checkpoint. So it serves
-    /// reads for as long as `head` is the head, and the log is not sealed.
+    /// reads for as long as `head` is the head, the log is not sealed, and nobody is elected after
+    /// `term`. That is how a rotation of passwords fences it.
     ReadOnlyFallback {
         log: Log,
         head: Lsn,
+        term: Term,
     },
 }
 
@@ -64,8 +66,8 @@ impl Role {
             Err(error) if error.kind() == ErrorKind::Busy => {}
             Err(error) => return Err(error),
         }
-        let head = log.head().await?;
-        Ok((Self::ReadOnlyFallback { log: log.clone(), head }, head))
+        let (head, term) = log.head_unless_sealed().await?;
+        Ok((Self::ReadOnlyFallback { log: log.clone(), head, term }, head))
     }
 
     pub fn writer(&self) -> Option<&Writer> {
@@ -79,10 +81,11 @@ impl Role {
     pub async fn confirm(&self) -> Result<()> {
         match self {
             Self::Writer(writer) => writer.poll().await,
-            Self::ReadOnlyFallback { log, head } if log.head_unless_sealed().await? != *head => {
-                Err(Error::superseded("its branch has moved on"))
-            }
-            Self::Reader | Self::ReadOnlyFallback { .. } => Ok(()),
+            Self::ReadOnlyFallback { log, head, term } => match log.head_unless_sealed().await? {
+                (end, elected) if end == *head && elected <= *term => Ok(()),
+                _ => Err(Error::superseded("its branch has moved on")),
+            },
+            Self::Reader => Ok(()),
         }
     }
 

@@ -40,6 +40,10 @@ impl Branches {
         if let Some(task) = task {
             self.rows.write(|transaction| transaction.delete(task.key())).await?;
         }
+        // No task need wait for their hosts, whose next report has them stopped.
+        if let Some(timeline) = self.rows.get(&Timeline::at(branch.timeline_ref())).await? {
+            self.computes.end_lost_readers(&timeline).await?;
+        }
         Ok(branch)
     }
 

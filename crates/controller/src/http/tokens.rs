@@ -4,13 +4,15 @@ use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
 use silt_api::{CreateToken, Done, List, ListQuery, Token};
+use silt_base::{ClusterVersion, Error, Result};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::extract::{Body, NoFields, Operator, Path, Query};
 use super::{Reply, Routes, Shared, list};
-use crate::branches::BranchPath;
-use crate::rows;
+use crate::branches::{BranchPath, Occasion};
+use crate::rows::{self, Caller, RequestId, Source};
+use crate::tokens;
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(list_tokens, create_token)).routes(routes!(revoke_token))
@@ -47,22 +49,42 @@ async fn create_token(
 ) -> Reply<Token> {
     let request = call.request.with_body(&wanted);
     let create = || async {
+        tokens::check_request(&wanted)?;
         let tenant = match &wanted.tenant {
             Some(name) => Some(controller.tenants.get(name).await?),
             None => None,
         };
         let source = match tenant.as_ref().zip(wanted.from.as_deref()) {
-            Some((tenant, name)) => {
+            Some((tenant, name)) if !controller.rows.has_receipt(request).await? => {
                 let path = BranchPath { tenant, name };
-                let (branch, _, head) = controller.branches.resolve(path, None).await?;
-                Some(rows::Source::new(&branch, head.position))
+                Some(Box::pin(prepare_source(&controller, path, request.caller)).await?)
             }
-            None => None,
+            _ => None,
         };
         controller.tokens.create(tenant.as_ref(), source, &wanted, request).await
     };
     let (token, secret) = controller.rows.answer(request, create).await?;
     Ok(Json(Token { secret: Some(secret.reveal().to_owned()), ..show(token) }))
+}
+
+/// The branch at a head that no longer holds what was masked in it by SQL.
+async fn prepare_source(controller: &Shared, path: BranchPath<'_>, by: Caller) -> Result<Source> {
+    let before = controller.branches.get(path).await?;
+    // Earlier hosts do not know the call.
+    if controller.version.read().await? >= ClusterVersion::CHECKED_HISTORY {
+        let start = Occasion::Start(RequestId::without_key(by));
+        let (writer, _) = controller.waker.wake(path, start).await?;
+        // A rewrite would hold up production's queries.
+        let removed = controller.computes.remove_remnants(&writer, !before.is_production()).await;
+        removed.map_err(|error| {
+            Error::unavailable(format_args!("cannot remove old values from {path}: {error}"))
+        })?;
+    }
+    let (branch, _, head) = controller.branches.resolve(path, None).await?;
+    match branch.timeline == before.timeline {
+        true => Ok(Source::new(&branch, head.position)),
+        false => Err(Error::conflict(format_args!("{path} was replaced meanwhile"))),
+    }
 }
 
 /// Revokes a token, on every controller at once.

@@ -5,8 +5,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
 use silt_base::{
-    Error, Generation, Lsn, Member, Membership, NodeName, Result, TenantId, Term, TimelineId,
-    TimelineSpec, planted,
+    ComputeId, Error, Generation, Lsn, Member, Membership, NodeName, Result, TenantId, Term,
+    TimelineId, TimelineSpec, planted,
 };
 
 use super::{Key, Row, TenantFacts};
@@ -50,6 +50,9 @@ pub struct Timeline {
     pub sanitized_from: Option<Lsn>,
     /// Set with its first members, except by earlier releases.
     pub announcement: Option<Announcement>,
+    /// Read-only computes that may still run, though they have no lease. Silt 0.2 drops this.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_readers: Vec<LostReader>,
     /// A writer's lease was once ended while its host was silent, so the catalog cannot tell that
     /// none runs.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -68,6 +71,12 @@ pub enum Announcement {
     Made,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostReader {
+    pub id: ComputeId,
+    pub host: NodeName,
+}
+
 impl Timeline {
     /// A fork of the tenant's image, whose position is `start`.
     pub fn first(tenant: TenantFacts, start: Lsn) -> Self {
@@ -82,6 +91,7 @@ impl Timeline {
             is_ended: false,
             created_at: Some(Timestamp::now()).filter(|_| !planted::is_on("rows-of-0.1")),
             unverified_generation: None,
+            lost_readers: Vec::new(),
             announcement: None,
             has_lost_a_writer: false,
             may_have_crashed: false,

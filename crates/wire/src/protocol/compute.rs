@@ -151,6 +151,9 @@ crate::service! {
     /// The logs of the timeline's writers that run here, or have ended and are still being saved.
     fn server_logs(timeline: TimelineId) -> Vec<ServerLog>;
 
+    /// Renews all statistics of a writer's branch. If it `rewrites` the tables, dead rows go too.
+    fn remove_remnants(id: ComputeId, rewrites: bool) -> ();
+
     /// Ends what `awaits_announcement` holds back, and then answers as `inspect` does.
     fn admit_clients(id: ComputeId) -> ComputeInfo;
 

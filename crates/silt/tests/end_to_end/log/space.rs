@@ -168,6 +168,21 @@ async fn a_restore_fences_a_caretaker_that_no_controller_reaches() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_new_password_fences_a_read_only_fallback_that_no_controller_reaches() {
+    let (cluster, ..) = full_cluster().await;
+    let stale = cluster.connect("shop/main").await;
+    assert_eq!(stale.value("show transaction_read_only").await, "on");
+    assert!(stale.number("select count(*) from bulk").await > 0);
+
+    cluster.lose_touch_with_host("compute-1").await;
+    cluster.silt("branch rotate-password shop/main").await;
+    cluster.kill_node("controller-1").await;
+    cluster.resume_node("compute-1");
+    let answer = stale.try_rows("select count(*) from bulk").await;
+    assert!(answer.is_err(), "the old password still reads: {answer:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn at_the_limit_a_branch_is_read_only_and_keeps_its_readers_until_there_is_room() {
     const PATIENCE: Duration = Duration::from_secs(5);
     let (cluster, obstacle, acknowledged) = full_cluster().await;

@@ -1,6 +1,8 @@
 //! Secrets can be replaced while the cluster runs, and the old ones then open nothing.
 
-use silt_testkit::{Cluster, Session, postgres_program, run};
+use std::time::Duration;
+
+use silt_testkit::{Cluster, PATIENCE, Session, eventually, postgres_program, run};
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
@@ -43,22 +45,43 @@ async fn a_new_password_fences_a_writer_that_no_controller_reaches() {
     assert_eq!((has_written, has_logged_in), (false, false));
 }
 
-/// An open bug: see the README's known issues.
 #[tokio::test]
-#[should_panic(expected = "the old password opens the past")]
-async fn a_new_password_closes_a_read_only_compute_that_no_controller_reaches() {
+async fn a_rotation_succeeds_only_once_it_has_reached_every_read_only_compute() {
     // So that the gateway does not happen to ask about the password between the steps below.
     let cluster = Cluster::builder().embedded().setting("SILT_REMEMBER_LOGINS_FOR", "1day");
     let cluster = cluster.start().await;
     cluster.create_tenant("shop").await;
     let old = cluster.url(&format!("shop/main --at {}", cluster.lsn("shop/main").await)).await;
-    let _keeps_it_awake = Session::connect(&old).await;
+    let reader = Session::connect(&old).await;
     cluster.lose_touch_with_host("compute-1").await;
 
-    cluster.silt("branch rotate-password shop/main").await;
-    cluster.kill_node("controller-1").await;
+    let api = cluster.api().await.retrying_for(Duration::ZERO);
+    // The second finds no lease any more.
+    for _ in 0..2 {
+        let refusal = api.rotate_password("shop", "main").await.unwrap_err();
+        assert!(refusal.to_string().contains("may still work on compute-1"), "{refusal}");
+    }
     cluster.resume_node("compute-1");
+    api.retrying_for(PATIENCE).rotate_password("shop", "main").await.unwrap();
+    cluster.kill_node("controller-1").await;
+    reader.try_rows("select").await.unwrap_err();
     assert!(Session::try_connect(&old).await.is_err(), "the old password opens the past");
+}
+
+#[tokio::test]
+async fn a_rotation_waits_for_no_reader_on_a_host_that_is_declared_off() {
+    let cluster = Cluster::start_embedded().await;
+    cluster.create_tenant("shop").await;
+    let _reader =
+        cluster.connect(&format!("shop/main --at {}", cluster.lsn("shop/main").await)).await;
+    cluster.kill_node("compute-1").await;
+    let api = cluster.api().await.retrying_for(Duration::ZERO);
+    let advice = eventually("the refusal names the way out", async || {
+        let refusal = api.rotate_password("shop", "main").await.unwrap_err().to_string();
+        Some(refusal.split_once("`silt ")?.1.trim_end_matches('`').to_owned())
+    });
+    cluster.silt(&advice.await).await;
+    cluster.silt("branch rotate-password shop/main").await;
 }
 
 #[tokio::test]
