@@ -15,4 +15,4 @@ transaction that has read the branch already, so a fork costs no further request
 | Require the fork to descend from the token's position | That also refuses a refresh by import, after which CI should go on working |
 
 **The cost.** Whoever masks by reset and `UPDATE` must make a new token each time, and a new token cannot delete its predecessor's forks.
-Dead row versions and column statistics are part of the branch's present, and no token can hide them.
+Dead row versions and column statistics are part of the branch's present, so [making the token removes them](bugs/token-read-masked-values.md).

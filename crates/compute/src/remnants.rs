@@ -20,8 +20,10 @@ const DATABASES: &str = "select namesend(datname), datallowconn from pg_database
     where datconnlimit <> -2 and (datallowconn or datname <> 'template0') order by oid";
 const NEXT_TRANSACTION: &str = "select pg_snapshot_xmax(pg_current_snapshot())::xid::text";
 /// The asker's own snapshot stands for transactions that have written, and for prepared ones.
-const OLDER_SNAPSHOT: &str =
-    "select from pg_stat_get_activity(null) where age(backend_xmin) > age($1::xid) limit 1";
+/// Autovacuum is cancelled, since the rewrite does its work.
+const OLDER_SNAPSHOT: &str = "select \
+    case when backend_type = 'autovacuum worker' then pg_cancel_backend(pid) end \
+    from pg_stat_get_activity(null) where age(backend_xmin) > age($1::xid) limit 1";
 
 /// `ANALYZE` alone keeps the statistics of a table without rows, and of a column that it skips. Each
 /// table's are replaced in one transaction, so that no plan is made without any. An index's functions

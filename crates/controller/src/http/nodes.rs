@@ -103,7 +103,7 @@ async fn vouch_for_node(
     Ok(Json(show(&controller, node).await?))
 }
 
-/// Says that one run of a compute host has ended, so that its disposable forks can go on elsewhere.
+/// Says that one run of a compute host has ended, so that no rotation or disposable fork waits for it.
 ///
 /// If its machine is only frozen, their sessions can get stale answers just after it thaws.
 #[utoipa::path(post, path = "/v1/nodes/{node}/declare-off", tag = "nodes", params(Named),
