@@ -66,7 +66,7 @@ async fn a_tenant_reads_only_its_own_lines_escaped_and_bounded() {
     let tenants = token(&cluster, "").await;
     let read = async || with_token(&cluster, &tenants, "logs shop/main", &[]).await.success();
 
-    admin.try_rows("alter role nobody password 'hunter2'").await.unwrap_err();
+    admin.try_rows("comment on role nobody is 'hunter2'").await.unwrap_err();
     admin.execute("set session authorization app").await;
     admin.try_rows("select 'hunter3'::int").await.unwrap_err();
     app.try_rows("select '\u{1b}[2J\r\u{9b}\u{202e}é'::int").await.unwrap_err();
