@@ -70,10 +70,12 @@ impl Transaction {
         Ok(reads.into_values().eq(present))
     }
 
-    /// Whether its reads were right, for a transaction that has nothing to commit. It costs nothing
-    /// where there is no second copy to ask.
+    /// Whether its reads were right, for a transaction that has nothing to commit. Only a single
+    /// read, where there is no second copy to ask, needs no second look: two may be of different moments.
     pub async fn is_confirmed(&self) -> Result<bool> {
-        Ok(!self.is_guessing && !self.catalog.can_confirm() || self.is_current().await?)
+        let is_sure =
+            !self.is_guessing && !self.catalog.can_confirm() && self.reads.lock().len() <= 1;
+        Ok(is_sure || self.is_current().await?)
     }
 
     pub fn has_writes(&self) -> bool {

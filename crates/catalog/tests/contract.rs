@@ -89,6 +89,17 @@ async fn ranges_are_ordered_paged_and_bounded(mut store: Store) {
     assert!(keys(&catalog, "b/", "", 0).await.is_empty());
 }
 
+async fn reads_from_two_moments_are_not_confirmed(mut store: Store) {
+    let catalog = store.open().await;
+    let transaction = catalog.begin();
+    assert_eq!(transaction.get("effect").await.unwrap(), None);
+    for key in ["effect", "receipt"] {
+        put(&catalog, key, "").await;
+    }
+    assert!(transaction.get("receipt").await.unwrap().is_some());
+    assert!(!transaction.is_confirmed().await.unwrap());
+}
+
 async fn a_changed_read_refuses_every_write(mut store: Store) {
     let catalog = store.open().await;
     put(&catalog, "present", "1").await;
@@ -203,6 +214,7 @@ macro_rules! on_both_stores {
 on_both_stores!(
     ranges_are_ordered_paged_and_bounded,
     a_changed_read_refuses_every_write,
+    reads_from_two_moments_are_not_confirmed,
     transactions_that_share_only_reads_all_commit,
     racing_increments_lose_nothing,
     commits_and_revisions_outlive_a_restart,
