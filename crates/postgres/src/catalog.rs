@@ -18,6 +18,7 @@ pub const PG_SHSECLABEL: u32 = 3592;
 pub const OID: Field<u32> = Field::at(0);
 pub const RELAM: Field<u32> = Field::at(84);
 pub const RELFILENODE: Field<u32> = Field::at(88);
+pub const RELTABLESPACE: Field<u32> = Field::at(92);
 pub const SEQINCREMENT: Field<u64> = Field::at(16);
 /// `classoid`, in `pg_shseclabel`.
 pub const LABELLED_CLASS: Field<u32> = Field::at(4);
@@ -46,7 +47,7 @@ pub async fn relkind(store: &impl Store, at: Lsn) -> Result<Field<u8>> {
 }
 
 /// Reads `pg_filenode.map`: a magic number, a count, and pairs of an OID and a file's number.
-fn mapped_file(relation_map: &[u8], oid: u32) -> Option<u32> {
+pub fn mapped_file(relation_map: &[u8], oid: u32) -> Option<u32> {
     let mut pairs = relation_map.as_chunks::<8>().0.iter().map(|pair| {
         let (first, second) = pair.split_at(u32::BYTES);
         (u32::load(first), u32::load(second))

@@ -8,6 +8,7 @@ pub(crate) mod path;
 pub(crate) mod settings;
 mod snapshot;
 mod stop_log;
+mod toast;
 
 pub use self::boot::{Access, Boot, PostmasterConfig, SmallFile, fixed_directories, lay_pieces};
 pub use self::export::Export;
@@ -16,3 +17,4 @@ pub use self::path::{CONTROL_FILE, RelationPath, VERSION_FILE};
 pub use self::settings::{is_minimum, superuser_options};
 pub use self::snapshot::{LOADED_DIRECTORIES_MAX, Listing, PagedFile, Snapshot};
 pub use self::stop_log::StopLog;
+pub use self::toast::toast_indexes;

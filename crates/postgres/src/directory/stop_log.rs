@@ -1,7 +1,7 @@
-//! The WAL that saves what a clean shutdown leaves in Postgres's files only: unlogged relations, and
-//! the exact values of sequences.
+//! The WAL that saves what a clean shutdown leaves in Postgres's files only: unlogged relations, the
+//! exact values of sequences, and the dead marks of TOAST indexes.
 //!
-//! Any prefix of it is safe. A sequence's page is true by itself, since Postgres has gone. Unlogged
+//! Any prefix of it is safe. A logged page is true by itself, since Postgres has gone. Unlogged
 //! relations count only once the marker follows, and only while that is the last record.
 
 use bytes::Bytes;
@@ -92,6 +92,13 @@ impl StopLog {
     pub fn logged_page(&mut self, id: PageId, mut page: Page) {
         if sequences::make_exact(id, &mut page) {
             self.push_page(id, &page);
+        }
+    }
+
+    /// Saves a page of a TOAST index if it has dead marks.
+    pub fn toast_index_page(&mut self, id: PageId, page: &Page) {
+        if super::toast::has_dead_marks(page) {
+            self.push_page(id, page);
         }
     }
 

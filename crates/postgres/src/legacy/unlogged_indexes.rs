@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 
 use silt_base::{Key, Lsn, Result};
 
-use crate::catalog::{Catalog, OID, PG_CLASS, PG_SHSECLABEL, RELAM, RELFILENODE, relkind};
+use crate::catalog::{
+    Catalog, OID, PG_CLASS, PG_SHSECLABEL, RELAM, RELFILENODE, RELTABLESPACE, relkind,
+};
 use crate::directory::Snapshot;
 use crate::key::{self, Database};
 use crate::page::{Field, Page};
@@ -19,7 +21,6 @@ use crate::{Fork, RelationFile, Store};
 
 const PG_INDEX: u32 = 2610;
 const BTREE: u32 = 403;
-const RELTABLESPACE: Field<u32> = Field::at(92);
 const INDISVALID: Field<u8> = Field::at(18);
 const INDEXES_AT_ONCE: usize = 64;
 

@@ -234,9 +234,7 @@ async fn unlogged_indexes_of_every_kind_keep_their_rows() {
     }
 }
 
-/// A known issue: see the README.
 #[tokio::test]
-#[should_panic(expected = "a clean stop has lost the marks")]
 async fn a_toast_index_keeps_its_dead_marks() {
     let cluster = start("").await;
     let stage = Stage::new(&cluster, "shop").await;
