@@ -16,3 +16,9 @@ It does not for other errors: after `EMFILE`, for one, Postgres tries again and 
 `a_copy_of_a_database_that_finds_the_scratch_full_leaves_no_page_unwritable`.
 
 **Cost.** The library uses one more of Postgres's symbols.
+
+## On Postgres 16 and 17
+
+A model's outside test of pages met a like hang on 17, on 0.2. These versions forget no buffer, but if the failed read was of `pg_tablespace` itself, the cleanup waits for it.
+So within a `CREATE DATABASE` the library has the resource owner end its I/O. 17 has a function for that; on 16 the library reads the owner's list, whose layout is private.
+The test is `a_cancelled_copy_of_a_database_does_not_wait_for_its_own_read`.

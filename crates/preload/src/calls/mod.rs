@@ -88,6 +88,9 @@ fn to_c<T: Failure>(outcome: Result<T>) -> T {
         // The call's body has returned, and with it all that held a lock or memory.
         if [Errno::CANCELED, Errno::IO, Errno::NOSPC].contains(&error) {
             crate::postgres::interrupts::give_up_buffer();
+            if databases::is_creating() {
+                crate::postgres::interrupts::give_up_owned_buffers();
+            }
         }
         if error == Errno::CANCELED {
             unsafe { crate::postgres::interrupts::process_interrupts() };

@@ -4,7 +4,7 @@ use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
 use std::time::{Duration, Instant};
 
-use super::{function, is_set, major, symbol, value};
+use super::{function, is_set, major, symbol, value, variable};
 
 /// A shorter wait for storage is an ordinary one, after which Postgres sees to its own interrupts.
 const UNINTERRUPTED_FOR: Duration = Duration::from_secs(1);
@@ -60,6 +60,34 @@ pub fn give_up_buffer() {
         // SAFETY: this is its type in `bufmgr.h`. Amid a buffer's I/O, Postgres raises an error for a
         // call that is cancelled, or finds no storage or no room, and so does not finish that I/O.
         unsafe { function::<extern "C" fn()>(c"AbortBufferIO") }.inspect(|abort| abort());
+    }
+}
+
+/// The same for 16 and 17, where a failed `CREATE DATABASE` reads `pg_tablespace` before it aborts,
+/// and would wait for its own read of that. 18 has ended a read by the time it reports the failure.
+pub fn give_up_owned_buffers() {
+    /// 16's `ResourceOwnerData`, as far as the length of its `bufferioarr`.
+    #[repr(C)]
+    struct Owner {
+        _links_name_and_pins: [usize; 8],
+        busy: *const usize,
+        _invalid: usize,
+        capacity: u32,
+        count: u32,
+    }
+    /// A larger one is a hash table, which only an extension of a relation needs.
+    const RESARRAY_MAX_ARRAY: u32 = 64;
+    // SAFETY: as above. These are their types in `resowner.c` and its headers.
+    unsafe {
+        let owner = variable::<*mut Owner>(c"CurrentResourceOwner").read();
+        if major() == 17 {
+            let kind = variable(c"buffer_io_resowner_desc");
+            call!(c"ResourceOwnerReleaseAllOfKind"(owner => *mut Owner, kind => *mut c_void) -> ());
+        }
+        while major() == 16 && (*owner).count > 0 && (*owner).capacity <= RESARRAY_MAX_ARRAY {
+            let buffer = (*owner).busy.read() as c_int;
+            call!(c"AbortBufferIO"(buffer => c_int) -> ());
+        }
     }
 }
 

@@ -1,9 +1,10 @@
 //! While page servers or acceptors are silent, a statement still ends as it would on a disk.
 
-use silt_testkit::{Cluster, PATIENCE, until};
+use silt_testkit::{Cluster, PATIENCE, Signal, send_signal, until};
 use tokio::time::timeout;
 use tokio_postgres::NoTls;
 
+use super::family;
 use super::interruptions::{PAGE_SERVERS, SCAN};
 
 #[tokio::test]
@@ -64,4 +65,45 @@ async fn the_size_of_a_database_that_cannot_be_listed_is_an_error() {
     PAGE_SERVERS.into_iter().for_each(|node| cluster.pause_node(node));
     let error = session.try_rows("select pg_database_size('app')").await.unwrap_err();
     assert!(error.contains("could not read directory"), "{error}");
+}
+
+/// Its page of `pg_tablespace` leaves the buffers while it waits for its checkpoint.
+#[tokio::test]
+async fn a_cancelled_copy_of_a_database_does_not_wait_for_its_own_read() {
+    let builder = Cluster::builder().setting("SILT_PAGE_CACHE", 0);
+    let builder = builder.setting("SILT_SHARED_BUFFERS", "2MiB");
+    let cluster = builder.setting("SILT_POSTGRES_SETTINGS", "autovacuum=off").start().await;
+    for (tenant, major) in [("older", 16), ("newer", 17)] {
+        cluster.silt(&format!("tenant create {tenant} --postgres {major}")).await;
+        let main = format!("{tenant}/main");
+        let (copier, watcher) = (cluster.connect(&main).await, cluster.connect(&main).await);
+        let pid = copier.number("select pg_backend_pid()").await;
+        let event = format!("select wait_event from pg_stat_get_activity({pid})");
+        let waits_for =
+            async |name| until(name, async || watcher.value(&event).await == name).await;
+        copier.execute("create database warm strategy file_copy").await;
+        watcher.execute("create table filler (n int); select pg_cancel_backend(0)").await;
+
+        let postmaster = cluster.api().await.compute(tenant, "main").await.unwrap().pid;
+        let title = |pid: &i32| std::fs::read_to_string(format!("/proc/{pid}/cmdline"));
+        let mut processes = family(postmaster.cast_signed()).into_iter();
+        let checkpointer =
+            processes.find(|it| title(it).is_ok_and(|it| it.contains("checkpointer")));
+        let checkpointer = checkpointer.unwrap().cast_unsigned();
+        send_signal(checkpointer, Signal::STOP);
+        let copy = timeout(PATIENCE, copier.try_rows("create database copy strategy file_copy"));
+        let (copied, ()) = tokio::join!(copy, async {
+            waits_for("CheckpointStart").await;
+            watcher.execute("insert into filler select generate_series(1, 400000)").await;
+            waits_for("CheckpointStart").await;
+            PAGE_SERVERS.into_iter().for_each(|node| cluster.pause_node(node));
+            send_signal(checkpointer, Signal::CONT);
+            waits_for("DataFileRead").await;
+            watcher.execute(&format!("select pg_cancel_backend({pid})")).await;
+            // Longer than a wait that is cancelled goes on.
+            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+            PAGE_SERVERS.into_iter().for_each(|node| cluster.resume_node(node));
+        });
+        copied.expect("it waits for itself").unwrap_err();
+    }
 }
