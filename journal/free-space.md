@@ -39,6 +39,6 @@ four-thousandth of the data.
 
 ## What is left
 
-Space freed only by pruning HOT chains is not counted. A claim is 2 KB plus 32 bytes a vacancy, so a
+Space freed only by pruning HOT chains is not counted, but for a vacuum's from Postgres 17 on. A claim is 2 KB plus 32 bytes a vacancy, so a
 table with a low fill factor passes over pages with few vacancies. Of indexes, only B-trees are
 followed; the others find their free pages at their next vacuum.

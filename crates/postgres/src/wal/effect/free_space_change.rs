@@ -52,12 +52,12 @@ impl FreeSpaceChange {
             (Manager::Heap2, heap2::VACUUM) if record.version < PostgresVersion::V17 => {
                 Self::Freed { page, rows: main.u16()? }
             }
-            // An image of the page leaves no data.
-            (Manager::Heap2, heap2::PRUNE_VACUUM_CLEANUP)
+            // An image of the page leaves no data. A table without indexes has only the first pass.
+            (Manager::Heap2, heap2::PRUNE_VACUUM_SCAN | heap2::PRUNE_VACUUM_CLEANUP)
                 if record.version >= PostgresVersion::V17 && !data.is_empty() =>
             {
                 let rows = Pruning::read(main, Reader::new(data))?.unused_count();
-                Self::Freed { page, rows }
+                return Ok((rows > 0).then_some(Self::Freed { page, rows }));
             }
             (Manager::Btree, btree::UNLINK | btree::UNLINK_WITH_META) => {
                 Self::Recyclable { page, is_free: true }

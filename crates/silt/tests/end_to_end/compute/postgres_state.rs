@@ -229,3 +229,29 @@ async fn every_init_page_is_logged_as_its_transaction_commits() {
     let is_later = format!("SELECT lsn > '{built}' FROM page_header(get_raw_page('i', 'init', 1))");
     assert_eq!(cluster.connect("shop/fork --admin").await.value(&is_later).await, "t");
 }
+
+/// From Postgres 17 on, the vacuum of such a table has no second pass.
+#[tokio::test]
+async fn a_table_without_an_index_keeps_its_vacuumed_space() {
+    const SIZE: &str = "SELECT pg_relation_size('t')";
+    let add = |rows| {
+        format!("INSERT INTO t SELECT n, repeat('x', 200) FROM generate_series(1, {rows}) n")
+    };
+    let cluster =
+        Cluster::builder().setting("SILT_POSTGRES_SETTINGS", "autovacuum=off").start().await;
+    cluster.silt("tenant create shop --postgres 18").await;
+    let main = cluster.connect("shop/main").await;
+    for step in [
+        "CREATE TABLE t (n int, line text)",
+        &add(4000),
+        "DELETE FROM t WHERE n % 2 = 0",
+        "VACUUM t",
+    ] {
+        main.execute(step).await;
+    }
+    let size = main.number(SIZE).await;
+    cluster.silt("compute stop shop/main").await;
+    let main = cluster.connect("shop/main").await;
+    main.execute(&add(1500)).await;
+    assert_eq!(main.number(SIZE).await, size);
+}
