@@ -193,6 +193,13 @@ impl Transactions {
         self.counters.advance_multi(logged.next_multi, logged.next_member);
         self.counters.advance_oldest_xid(logged.oldest_xid, logged.oldest_xid_database);
         self.counters.advance_oldest_multi(logged.oldest_multi, logged.oldest_multi_database);
+        // A truncation is logged only if it removes a file.
+        if let (Some(span), Some(logged)) = (&mut self.counters.commit_times, logged.commit_times)
+            && follows(logged.oldest, span.oldest)
+            && !follows(logged.oldest, self.next_xid.xid())
+        {
+            span.oldest = logged.oldest;
+        }
         if is_shutdown {
             self.counters.next_oid = logged.next_oid;
         }

@@ -255,3 +255,25 @@ async fn a_table_without_an_index_keeps_its_vacuumed_space() {
     main.execute(&add(1500)).await;
     assert_eq!(main.number(SIZE).await, size);
 }
+
+#[tokio::test]
+async fn a_commits_time_that_a_freeze_has_dropped_stays_away() {
+    let settings = "track_commit_timestamp=on;autovacuum=off";
+    let cluster = Cluster::builder().setting("SILT_POSTGRES_SETTINGS", settings).start().await;
+    cluster.silt("tenant create shop").await;
+    let url = cluster.url("shop/main --admin").await;
+    let admin = Session::connect(&url).await;
+    let xid =
+        admin.value("ALTER DATABASE template0 ALLOW_CONNECTIONS true; SELECT txid_current()").await;
+    let has_time = format!("SELECT pg_xact_commit_timestamp('{xid}') IS NOT NULL");
+    // Postgres remembers the last commit's time in any case.
+    admin.execute("SELECT lo_create(0)").await;
+    assert_eq!(admin.value(&has_time).await, "t");
+    for name in admin.rows("SELECT datname FROM pg_database").await {
+        let url = silt_api::PostgresUrl::parse(&url).unwrap().with_database(&name);
+        Session::connect(&url).await.execute("VACUUM FREEZE").await;
+    }
+    assert_eq!(admin.value(&has_time).await, "f");
+    cluster.silt("compute stop shop/main").await;
+    assert_eq!(Session::connect(&url).await.value(&has_time).await, "f");
+}
