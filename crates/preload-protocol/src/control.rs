@@ -54,6 +54,8 @@ pub struct Fields {
     pub round_nanos_max: AtomicU64,
     /// From the host: the LSN at which the compute started, or zero while it has no branch.
     pub start_lsn: AtomicU64,
+    /// From the host: the same, less the made-up checkpoint.
+    pub shown_lsn: AtomicU64,
     /// From the host: Postgres may add no directory to this many of databases and tablespaces.
     pub directories_max: AtomicU64,
     /// From the host: the room in the data directory that caches must leave free.

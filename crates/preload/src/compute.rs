@@ -114,6 +114,11 @@ impl Compute {
                     path.directory == NOTIFICATIONS && postgres::is_queueing_notifications();
                 let kind = if is_queueing { Kind::Temporary } else { path.kind };
                 let file = self.files.open(&PagedPath { kind, ..*path }, flags, has_directory)?;
+                // A standby has no such file. `COPY` would take it for an empty table.
+                let is_reset = self.files.scratch.lock().is_reset(file.id);
+                if is_reset && postgres::standby::is_standby() {
+                    return Err(Errno::NODATA);
+                }
                 if flags.contains(OFlags::CREATE | OFlags::EXCL) {
                     self.init_forks.note_new_file(path);
                 }

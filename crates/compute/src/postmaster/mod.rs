@@ -72,6 +72,7 @@ impl Postmaster {
     pub async fn bind(&self, boot: Boot, statistics: Option<Vec<u8>>, is_fork: bool) -> Result<()> {
         self.sandbox.set_priority(if is_fork { Priority::Fork } else { Priority::Primary });
         let (sandbox, start) = (self.sandbox.clone(), boot.boundary.end);
+        self.control.shown_lsn.store(start.0 - boot.run.len() as u64, Release);
         // Thousands of databases take seconds, and a host that is silent for so long counts as down.
         let add = move || sandbox.add(&data_directory::of_branch(&boot, statistics));
         let added = tokio::task::spawn_blocking(add).await.map_err(Error::internal)?;

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use super::{COMPUTE, sequences};
 use crate::compute::Compute;
 use crate::limits::SUBTRANSACTION_BYTES;
-use crate::postgres::{self, ObjectHook};
+use crate::postgres::{self, ObjectHook, standby};
 use crate::session::{Commit, Event};
 
 /// Of `XactEvent` and `SubXactEvent`, in `xact.h`. All up to `PREPARE` end the transaction.
@@ -124,6 +124,9 @@ unsafe extern "C" fn on_object(
         && let Some(compute) = COMPUTE.get()
     {
         sequences::before_call(compute, id);
+        if id == standby::LAST_REPLAY_LSN && standby::is_standby() {
+            standby::show_as_replayed(compute.control.shown_lsn.load(SeqCst));
+        }
     } else if (event, id) == (NAMESPACE_SEARCH, PG_TOAST_NAMESPACE) {
         COMPUTE.get().inspect(|compute| compute.files.scratch.note_named_toast());
     } else if (event, column) == (POST_CREATE, 0)

@@ -21,7 +21,7 @@ pub fn will_save_commit() -> bool {
 pub unsafe fn flush() {
     // SAFETY: as for this function, and these are their types in `xlog.h`.
     unsafe {
-        if !call!(c"RecoveryInProgress"() -> bool) {
+        if !super::standby::is_standby() {
             let next = call!(c"GetXLogInsertRecPtr"() -> u64);
             call!(c"XLogFlush"(end_before(next) => u64) -> ());
         }

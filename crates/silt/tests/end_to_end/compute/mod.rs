@@ -21,6 +21,7 @@ mod page_cache;
 mod patches;
 mod pipelines;
 mod postgres_state;
+mod read_only;
 mod restored_cluster;
 mod scans;
 mod scratch;
