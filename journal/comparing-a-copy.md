@@ -15,7 +15,10 @@ policies, the functions that each object calls, and where row security applies t
 
 The other options were reasoned about, and not built. The comparison's first catch was in a fix: the lost grants of [a table in an extension](bugs/copy-dropped-a-member-of-an-extension.md).
 
-It costs one query on each side, which grows with the catalog. It cannot see into a function whose body is a string.
+Its first version refused sound sources, as copies of every installed extension showed: 18 spells `json` otherwise than 15, a script had granted on a schema that was no member,
+and another had set the session's search path. In the database that Postgres 15's regression suite leaves, it found only the order of eleven tables' columns.
+
+It costs one query on each side, which took half a second for 2,000 tables (one run). It cannot see into a function whose body is a string.
 Names are the present ones, so a view or a function that is renamed just as a copy begins can fail that copy.
 
 A seeded test makes sources from parts, and asks each role the same questions on both sides. `SEED=100` gives it other seeds.

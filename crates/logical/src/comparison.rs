@@ -16,6 +16,7 @@ pub type ObjectId = [u32; 2];
 
 /// The kinds that hold data.
 const STORES: [&str; 3] = ["table", "sequence", "materialized view"];
+const ROUTINES: [&str; 2] = ["function", "procedure"];
 /// The kinds whose lack gives an error, and never another answer.
 const DISPENSABLE: [&str; 4] = ["extension", "foreign table", "function", "procedure"];
 
@@ -58,6 +59,13 @@ struct Object {
 impl Object {
     fn owner(&self) -> Option<&str> {
         self.facts.iter().find(|it| it.aspect == Aspect::Owner)?.role.as_deref()
+    }
+
+    /// A function's name, and how many arguments it has.
+    fn call(&self) -> Option<(&str, usize)> {
+        let (name, arguments) =
+            self.key.split_once('(').filter(|_| ROUTINES.contains(&&*self.kind))?;
+        Some((name, arguments.split([',', ')']).filter(|it| !it.is_empty()).count()))
     }
 
     fn omission(&self, prefix: &str, why: &str, is_essential: bool) -> Omission {
@@ -131,6 +139,17 @@ impl Plan {
                 let why = "the source's definitions do not make it";
                 found.omissions.push(object.omission("", why, !DISPENSABLE.contains(&kind)));
             }
+        }
+        // No catalog has the calls in an application, or in a body that is a string.
+        let calls = HashSet::<_>::from_iter(copy.0.iter().filter_map(Object::call));
+        let lost =
+            self.objects.0.iter().filter(|it| missing.contains(&it.id) && it.extension.is_none());
+        for function in lost.filter(|it| it.call().is_some_and(|call| calls.contains(&call))) {
+            found.omissions.push(function.omission(
+                "the calls of ",
+                "they may find another overload",
+                true,
+            ));
         }
         found.omissions.extend(tables.iter().map(|(extension, tables)| {
             Omission::new(&format!("the tables of extension {extension}"), &tables.join(", "))

@@ -90,6 +90,8 @@ pub fn schema_steps(mut entries: Vec<Entry>, early: &[u32]) -> Vec<Step> {
         let (open, close) = is_first.then(|| open_schema(schema)).unzip();
         let create = match &*entry.kind {
             "ACL" => grants(&entry),
+            // Its script may set a path for the whole session.
+            "EXTENSION" => format!("{}SET search_path = ''", entry.create),
             "DEFAULT ACL" => (entry.create)
                 .replace(&format!("FOR ROLE {ADMIN_ROLE} "), &format!("FOR ROLE {APP_ROLE} ")),
             _ => entry.create.clone(),

@@ -22,7 +22,8 @@ use crate::step::{Phase, Step};
 /// row to one with the session's.
 const BUILDS_WITHOUT_PATH: u32 = 17;
 /// The kinds whose statements run the source's functions.
-const COMPUTING: [&str; 3] = ["INDEX", "CONSTRAINT", "CHECK CONSTRAINT"];
+const COMPUTING: [&str; 6] =
+    ["CHECK CONSTRAINT", "CONSTRAINT", "FK CONSTRAINT", "INDEX", "INDEX ATTACH", "TABLE ATTACH"];
 
 /// Something of the source that the copy lacks.
 #[derive(Debug, Serialize, Deserialize)]

@@ -47,13 +47,14 @@ impl Plan {
     pub async fn rehearse(&mut self, target: &Target) -> Result<bool> {
         self.omissions.extend(self.database.create_nearest(&target.app).await?);
         target.run_as_admin(&self.vouched).await?;
-        let session = &target.session().await?;
+        // The source's functions may change how their session spells names.
+        let (session, observer) = &tokio::try_join!(target.session(), target.session())?;
         let attempts = stream::iter(&self.steps).map(|step| self.attempt(session, step));
         let refusals: Vec<_> = attempts.buffered(PIPELINE).try_collect().await?;
 
         let refused = self.steps.iter().zip(&refusals).filter(|(_, refusal)| refusal.is_some());
         let refused = refused.filter_map(|(step, _)| Some(step.entry.as_ref()?.oid)).collect();
-        let mut found = self.compare(&Objects::of(session).await?, &refused);
+        let mut found = self.compare(&Objects::of(observer).await?, &refused);
         found.strays.retain(|it| !self.strays.contains(it));
         found.rebound.retain(|(oid, _)| !self.barred.contains_key(oid));
         if !found.strays.is_empty() {

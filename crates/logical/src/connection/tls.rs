@@ -12,6 +12,11 @@ use rustls::server::ParsedCertificate;
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
 use silt_base::{Context, Error, Result};
 use tokio_postgres_rustls::MakeRustlsConnect;
+use x509_cert::der::Decode;
+use x509_cert::der::oid::db::rfc4519::COMMON_NAME;
+use x509_cert::ext::pkix::SubjectAltName;
+use x509_cert::ext::pkix::name::GeneralName;
+use x509_cert::{Certificate, TbsCertificate};
 
 use super::settings::Settings;
 
@@ -29,11 +34,6 @@ pub fn connector(settings: &Settings) -> Result<MakeRustlsConnect> {
         (Some("require"), None) => usual.filter(|it| it.exists()).map(certificates).transpose()?,
         _ => None,
     };
-    let roots = roots.map(|certificates| {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(certificates);
-        roots
-    });
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let algorithms = provider.signature_verification_algorithms;
     let verifier = Verifier { roots, checks_name: mode == Some("verify-full"), algorithms };
@@ -57,10 +57,34 @@ fn certificates(file: PathBuf) -> Result<Vec<CertificateDer<'static>>> {
     all.map_err(Error::invalid).context(file.display())
 }
 
+fn is_valid(certificate: &TbsCertificate, now: UnixTime) -> bool {
+    let [first, last] = [certificate.validity.not_before, certificate.validity.not_after]
+        .map(|it| it.to_unix_duration().as_secs());
+    (first..=last).contains(&now.as_secs())
+}
+
+/// As in libpq, the common name counts only if no alternative name is of the host's kind.
+fn is_common_name(certificate: &TbsCertificate, host: &ServerName) -> bool {
+    let Ok(others) = certificate.get::<SubjectAltName>() else { return false };
+    let is_overridden = others.iter().flat_map(|(_, names)| &names.0).any(|it| match host {
+        ServerName::IpAddress(_) => matches!(it, GeneralName::IpAddress(_)),
+        _ => matches!(it, GeneralName::DnsName(_)),
+    });
+    let mut parts = certificate.subject.0.iter().flat_map(|it| it.0.iter());
+    let name = parts.find(|it| it.oid == COMMON_NAME).filter(|_| !is_overridden);
+    let host = host.to_str();
+    match (name.map(|it| it.value.value()), host.split_once('.')) {
+        (Some([b'*', b'.', domain @ ..]), Some((_, rest))) => {
+            domain.eq_ignore_ascii_case(rest.as_bytes())
+        }
+        (name, _) => name.is_some_and(|it| it.eq_ignore_ascii_case(host.as_bytes())),
+    }
+}
+
 #[derive(Debug)]
 struct Verifier {
     /// Without these, only channel binding can prove the server.
-    roots: Option<RootCertStore>,
+    roots: Option<Vec<CertificateDer<'static>>>,
     checks_name: bool,
     algorithms: WebPkiSupportedAlgorithms,
 }
@@ -76,8 +100,16 @@ impl ServerCertVerifier for Verifier {
     ) -> Result<ServerCertVerified, rustls::Error> {
         if let Some(roots) = &self.roots {
             let (parsed, all) = (ParsedCertificate::try_from(certificate)?, self.algorithms.all);
-            verify_server_cert_signed_by_trust_anchor(&parsed, roots, chain, now, all)?;
-            if self.checks_name {
+            let fields = Certificate::from_der(certificate).ok().map(|it| it.tbs_certificate);
+            // The web's rules refuse an authority's certificate as a server's, and a common name.
+            let is_own_root = roots.contains(certificate)
+                && fields.as_ref().is_some_and(|it| it.issuer == it.subject && is_valid(it, now));
+            if !is_own_root {
+                let mut store = RootCertStore::empty();
+                store.add_parsable_certificates(roots.iter().cloned());
+                verify_server_cert_signed_by_trust_anchor(&parsed, &store, chain, now, all)?;
+            }
+            if self.checks_name && !fields.is_some_and(|it| is_common_name(&it, name)) {
                 verify_server_name(&parsed, name)?;
             }
         }
@@ -104,5 +136,48 @@ impl ServerCertVerifier for Verifier {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, KeyPair, date_time_ymd};
+
+    use super::*;
+
+    fn self_signed(common: &str, others: &[&str], last_year: i32) -> CertificateDer<'static> {
+        let others = Vec::from_iter(others.iter().map(|it| it.to_string()));
+        let mut fields = CertificateParams::new(others).unwrap();
+        fields.distinguished_name.push(DnType::CommonName, common);
+        fields.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        fields.not_after = date_time_ymd(last_year, 1, 1);
+        fields.self_signed(&KeyPair::generate().unwrap()).unwrap().into()
+    }
+
+    fn accepts(shown: &CertificateDer, root: &CertificateDer<'static>, host: &str) -> bool {
+        let algorithms =
+            rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms;
+        let verifier = Verifier { roots: Some(vec![root.clone()]), checks_name: true, algorithms };
+        verifier
+            .verify_server_cert(shown, &[], &host.try_into().unwrap(), &[], UnixTime::now())
+            .is_ok()
+    }
+
+    #[test]
+    fn a_certificate_is_judged_as_libpq_does() {
+        for (common, others, last_year, host, is_accepted) in [
+            ("any", &["db.test"][..], 4000, "db.test", true),
+            ("DB.test", &[], 4000, "db.test", true),
+            ("*.shop.test", &[], 4000, "db.shop.test", true),
+            ("127.0.0.1", &["db.test"], 4000, "127.0.0.1", true),
+            ("*.test", &[], 4000, "db.shop.test", false),
+            ("db.test", &["other.test"], 4000, "db.test", false),
+            ("other.test", &[], 4000, "db.test", false),
+            ("db.test", &["db.test"], 2000, "db.test", false),
+        ] {
+            let own = self_signed(common, others, last_year);
+            assert_eq!(accepts(&own, &own, host), is_accepted, "{common} {others:?} {last_year}");
+            assert!(!accepts(&self_signed(common, others, last_year), &own, host));
+        }
     }
 }

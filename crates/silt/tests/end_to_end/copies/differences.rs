@@ -14,7 +14,12 @@ async fn nothing_is_bound_to_another_overload_than_in_the_source() {
     let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
     let refusal = cluster.try_silt(&source.import("")).await.failure();
     let (_, fatal) = refusal.split_once("nothing was copied").expect(&refusal);
-    assert!(["scores", "above", "odd"].iter().all(|it| fatal.contains(it)), "{refusal}");
+    assert!(
+        ["scores", "above", "odd", "calls of function public.score(integer)"]
+            .iter()
+            .all(|it| fatal.contains(it)),
+        "{refusal}"
+    );
 
     cluster.silt(&source.import("--partial")).await;
     let left = "select id, to_regclass('scores'), to_regclass('above') from items";
@@ -107,6 +112,28 @@ async fn new_keywords_and_an_app_of_another_database_are_no_difference() {
     cluster.silt(&source.import("--postgres 18")).await;
     let both = r#"select * from "json_table", sizes"#;
     assert_eq!(cluster.connect("shop/main").await.value(both).await, "1|1");
+}
+
+#[tokio::test]
+async fn a_function_that_changes_its_session_is_no_difference() {
+    let schema = "create type level as enum ('low'); create table alerts (it level);
+        create function stray() returns int immutable language plpgsql
+            as $$ begin perform set_config('search_path', 'public', false); return 1; end $$;
+        create table days (day int) partition by list ((day + stray()))";
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    cluster.silt(&source.import("")).await;
+    assert_eq!(cluster.connect("shop/main").await.number("select count(it) from alerts").await, 0);
+}
+
+#[tokio::test]
+async fn a_partition_key_may_call_a_function_by_its_short_name() {
+    let schema = "create function next(int) returns int immutable language sql as 'select $1 + 1';
+        create function place(int) returns int immutable language sql as 'select next($1)';
+        create table days (day int) partition by list (place(day));
+        create table rest partition of days default; insert into days values (1)";
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    cluster.silt(&source.import("")).await;
+    assert_eq!(cluster.connect("shop/main").await.number("select day from days").await, 1);
 }
 
 #[tokio::test]
