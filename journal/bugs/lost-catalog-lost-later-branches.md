@@ -12,6 +12,6 @@ Silt 0.2 passes over those bytes, and deletes the object with the timeline, so t
 **Cost.** Five reads of the catalog, side by side, before that put. Accepting a loss lists those objects. A branch that was deleted but not yet reclaimed comes back too, and takes no writes.
 
 **Left.** A branch whose put has not landed, as in an outage of object storage, is not adopted, and nor are its forks. Its acceptors have the WAL, but not its parent's id; storing the record on them is the fix to try.
-The same holds for a timeline to which a rescue gave a survivor's tail. Forks and imports of files that never had a writer are not adopted either.
+Forks and imports of files that never had a writer are not adopted either.
 
 **Test.** `branches_and_tenants_that_were_made_after_the_backup_keep_their_commits`

@@ -13,5 +13,6 @@
 **Cost.** A removed acceptor that rejoins counts as a disk given up, and leaves that directory to delete.
 
 **Left open.** Nothing is retired by a controller of 0.2, by a catalog whose witnesses have not been heard, or by one that has ever accepted a loss. The last two may not know of WAL on the disk that a rescue needs.
+Nor is a disk that [a fork of a rescued branch waits for](removal-retired-the-last-disks.md).
 
 **Test.** `log::undone::a_disk_that_was_removed_before_the_backup_and_rejoined_spoils_no_restore`.

@@ -7,10 +7,13 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use silt_base::{Error, ErrorKind, Member, Result};
 
-use crate::{Objects, classify, make_durable};
+use crate::{Objects, classify, list, make_durable};
+
+const FOLDER: &str = "acceptor-disks";
+const VOUCHED: &str = ".vouched";
 
 fn path_of(disk: Member) -> Path {
-    Path::from(format!("acceptor-disks/{}.{}", disk.node, disk.incarnation))
+    Path::from(format!("{FOLDER}/{}.{}", disk.node, disk.incarnation))
 }
 
 pub async fn enrol(objects: &Objects, disk: Member) -> Result<()> {
@@ -26,7 +29,7 @@ pub async fn is_enrolled(objects: &Objects, disk: Member) -> Result<bool> {
 }
 
 fn vouch_path_of(disk: Member) -> Path {
-    Path::from(format!("{}.vouched", path_of(disk)))
+    Path::from(format!("{}{VOUCHED}", path_of(disk)))
 }
 
 pub async fn record_vouch(objects: &Objects, disk: Member, sequence: u64) -> Result<()> {
@@ -42,4 +45,13 @@ pub async fn last_vouch(objects: &Objects, disk: Member) -> Result<Option<u64>> 
     };
     let sequence = String::from_utf8_lossy(&bytes).parse();
     sequence.map(Some).map_err(|_| Error::damaged(format_args!("{path} holds no sequence")))
+}
+
+/// Every disk that has been vouched for.
+pub async fn vouched(objects: &Objects) -> Result<Vec<Member>> {
+    let disk = |path: &Path| {
+        let (node, incarnation) = path.filename()?.strip_suffix(VOUCHED)?.rsplit_once('.')?;
+        Some(Member { node: node.parse().ok()?, incarnation: incarnation.parse().ok()? })
+    };
+    Ok(list(objects, &FOLDER.into()).await?.iter().filter_map(disk).collect())
 }

@@ -18,10 +18,12 @@ impl BackgroundTasks {
     /// Ends this disk's doubts, once no earlier copy can pass for it.
     pub async fn vouch(&self) -> Result<()> {
         let store = &self.engine.store;
+        // Controllers copy it to the catalog, where one that was never reported would expose this disk.
+        let sequence = store.mark().sequence;
         if !self.node.options().controllers.is_empty() && !self.report_last_mark().await {
             return Err(Error::unavailable("a vouch must be recorded in the catalog"));
         }
-        let recorded = disks::record_vouch(self.objects()?, self.me(), store.mark().sequence).await;
+        let recorded = disks::record_vouch(self.objects()?, self.me(), sequence).await;
         recorded.context("record the vouch in object storage")?;
         // A peer that this misses gets its mark from the clients of both.
         let marking = self.running_peers().await.into_iter().map(|peer| self.exchange_marks(peer));
@@ -40,10 +42,9 @@ impl BackgroundTasks {
             }
         };
         if vouched.is_some_and(|sequence| store.has_lost(sequence)) {
-            tracing::warn!("an operator has vouched for a later copy of this disk");
-        } else {
-            store.rule_out_a_vouch();
+            return Err(Error::damaged("an operator has vouched for a later copy of this disk"));
         }
+        store.rule_out_a_vouch();
         Ok(())
     }
 }

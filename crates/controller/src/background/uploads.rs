@@ -169,8 +169,9 @@ impl Uploader {
             };
             Shards::check_generation(&transaction, reference.tenant, shard, generation).await?;
             // Acceptors will trim the WAL, and only this keeps an old catalog from sweeping the layers.
-            if timeline.announcement == Some(Announcement::Due) {
-                self.history.search.store_first_members(&timeline, None).await?;
+            if timeline.announcement == Some(Announcement::Due)
+                && self.history.search.store_first_members_once_named(&timeline).await?
+            {
                 let announcement = Some(Announcement::Made);
                 transaction.put(&Timeline { announcement, ..timeline.clone() });
             }

@@ -29,6 +29,7 @@ impl CatalogRestore {
     pub async fn run(&self) -> Result<()> {
         tracing::warn!(edition = self.lost, "going on with an old catalog, as told");
         Box::pin(self.adopt_later_branches()).await?;
+        Box::pin(self.separate_twins()).await?;
         let floor = generation_floor(self.lost);
         let skip = self.rewrite(|transaction, mut owners: Owners| {
             for owner in &mut owners.shards {

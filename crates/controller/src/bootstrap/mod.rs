@@ -8,6 +8,7 @@ mod edition_copies;
 mod later_branches;
 mod rollback_guard;
 mod shared_raises;
+mod twins;
 mod witnesses;
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -26,7 +27,7 @@ pub use self::deletions::DeletionGate;
 pub use self::edition_copies::EditionCopies;
 pub use self::rollback_guard::CatalogRollbackGuard;
 pub use self::witnesses::Witnesses;
-use crate::cluster::Nodes;
+use crate::cluster::{Marks, Nodes};
 use crate::rows::{Cluster, ClusterId, Founder, Image, Key, Restoring, Rows};
 use crate::tenants::write_empty_image;
 use crate::{legacy, migrations};
@@ -98,7 +99,8 @@ impl Bootstrap {
             self.check_objects(self.update_cluster(None).await?).await?;
             // Whoever uses the catalog takes a node that the roster lacks for gone.
             self.nodes.learn(self.rows.all(Key::all()).await?);
-            self.rollback_guard.vouch().await
+            self.rollback_guard.vouch().await?;
+            Marks::new(self.rows.clone()).learn_of_vouches(&self.objects).await
         };
         let verdict = check.await;
         self.rows.set_trust(verdict.clone());

@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use silt_base::{BootId, Member, Result};
+use silt_base::{BootId, ErrorKind, Member, Result};
+use silt_objects::{Objects, disks};
 
 use crate::rows::{DiskWatermark, Rows, Ticket};
 
@@ -39,6 +40,21 @@ impl Marks {
             Ok(stored.max(heard))
         });
         raise.await
+    }
+
+    /// An acceptor takes the catalog's word that no other copy of its disk was vouched for. So a
+    /// catalog that may be an old copy must learn of all vouches before it answers.
+    pub async fn learn_of_vouches(&self, objects: &Objects) -> Result<()> {
+        for disk in disks::vouched(objects).await? {
+            match disks::last_vouch(objects, disk).await {
+                // One object must not keep all tenants waiting.
+                Err(error) if error.kind() == ErrorKind::Damaged => {
+                    tracing::error!(%error, "cannot read the record of a vouch");
+                }
+                sequence => _ = self.raise(disk, sequence?.unwrap_or(0), true).await?,
+            }
+        }
+        Ok(())
     }
 
     pub async fn leave_ticket(&self, member: Member, number: u64) -> Result<()> {

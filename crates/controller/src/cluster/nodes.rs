@@ -1,9 +1,10 @@
 //! Keeps the roster current, from heartbeats and from the catalog.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use futures::TryStreamExt;
 use parking_lot::{Mutex, MutexGuard};
 use silt_api::Timestamp;
 use silt_base::{Error, Member, NodeName, Result, checksum};
@@ -14,7 +15,8 @@ use super::roster::{Known, NODES_HEARD, Roster, Verdict};
 use crate::Options;
 use crate::metrics::METRICS;
 use crate::rows::{
-    self, AuditEntry, Key, MemberIndex, Receipt, RequestId, Row, Rows, Transaction, Volume,
+    self, AuditEntry, Key, MemberIndex, Pin, Receipt, RequestId, Row, Rows, Timeline, Transaction,
+    Volume, WriteOff,
 };
 
 const TICK: Duration = Duration::from_millis(100);
@@ -168,7 +170,7 @@ impl Nodes {
                 if let Some(member) = row.and_then(|row| row.member())
                     && is_catalog_current
                     && transaction.get(&rows::Key::<rows::LostEdition>::all()).await?.is_none()
-                    && self.rows.first(&MemberIndex::of(member)).await?.is_none()
+                    && !self.is_needed(member).await?
                 {
                     transaction.put(&rows::DiskWatermark { member, sequence: u64::MAX });
                 }
@@ -180,6 +182,30 @@ impl Nodes {
         });
         remove.await?;
         self.sync().await
+    }
+
+    /// Whether a timeline counts on `disk`, or a reader waits for WAL on it that a rescue went without.
+    async fn is_needed(&self, disk: Member) -> Result<bool> {
+        // In this order, since a rescue turns the one row into the other.
+        if self.rows.first(&MemberIndex::of(disk)).await?.is_some() {
+            return Ok(true);
+        }
+        let mut awaited = HashSet::new();
+        for WriteOff { timeline, end, .. } in self.rows.all(Key::all()).await? {
+            let (pins, past) = (Pin::on(timeline), Pin::past(timeline, end));
+            if !self.rows.page(&pins, Some(&past), 1).await?.is_empty() {
+                awaited.insert(timeline);
+            }
+        }
+        let mut timelines = self.rows.scan(Key::<Timeline>::all());
+        while !awaited.is_empty()
+            && let Some(timeline) = timelines.try_next().await?
+        {
+            if awaited.remove(&timeline.id) && timeline.seats().any(|it| it.member == disk) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Records an acceptor's disk, unless that stands in for a volume. Then returns its mount point.

@@ -85,6 +85,17 @@ impl WalSearch {
         self.create(&path, members_object::encode(&path, members, record.as_ref())).await.map(drop)
     }
 
+    /// Returns false for a rescue's heir that has no branch yet, since the object is put only once.
+    pub async fn store_first_members_once_named(&self, timeline: &Timeline) -> Result<bool> {
+        if let Some(parent) = timeline.parent
+            && let Some(write_off) = self.rows.get(&WriteOff::at(parent)).await?
+            && write_off.heir == Some(timeline.id)
+        {
+            return Ok(false);
+        }
+        self.store_first_members(timeline, None).await.map(|()| true)
+    }
+
     /// The membership that ends the change `joint`: `proposed`, unless another got its generation first.
     ///
     /// The catalog cannot decide this alone. A copy of it that passes for current may lack an ending

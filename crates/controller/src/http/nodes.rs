@@ -18,7 +18,7 @@ use super::extract::{Body, Call, NoFields, Operator, Path};
 use super::{Reply, Routes, Shared};
 use crate::cluster::placement::check_can_drain;
 use crate::cluster::roster::{Health, Known};
-use crate::rows::{AuditEntry, EndedBoot, Receipt};
+use crate::rows::{AuditEntry, EndedBoot, MemberIndex, Receipt};
 
 /// Nodes must be listed while the catalog is down, so a figure that needs it is then left out.
 const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
@@ -180,6 +180,22 @@ async fn audit(controller: &Shared, call: &Call, action: &str, node: NodeName) -
     controller.rows.write(|transaction| entry.record(transaction)).await
 }
 
+/// An acceptor also waits for the lost disks of a timeline that was rescued, but no branch does.
+async fn explain_wait(controller: &Shared, mut node: Known) -> Option<String> {
+    if controller.bootstrap.rollback_guard.was_vouched_for() {
+        let awaited = &mut node.status.awaited;
+        let sift = async {
+            for peer in awaited.clone() {
+                if matches!(controller.rows.first(&MemberIndex::of(peer)).await, Ok(None)) {
+                    awaited.retain(|it| *it != peer);
+                }
+            }
+        };
+        tokio::time::timeout(CATALOG_PATIENCE, sift).await.ok();
+    }
+    controller.nodes.roster().explain_wait(&node)
+}
+
 async fn show(controller: &Shared, node: Known) -> Result<Node> {
     let gets_no_work = controller.nodes.is_drain_known_to_all(&node);
     let state = match node.health {
@@ -206,7 +222,7 @@ async fn show(controller: &Shared, node: Known) -> Result<Node> {
     };
     let storage_faults =
         node.status.symptoms.iter().filter(is_storage_fault).map(Symptom::to_string).collect();
-    let waiting = controller.nodes.roster().explain_wait(&node);
+    let waiting = explain_wait(controller, node.clone()).await;
     let mut load = node.status.figures;
     load.insert("load".into(), node.status.load);
     load.insert("busy_percent".into(), node.status.busy_percent.into());

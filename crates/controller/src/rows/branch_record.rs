@@ -2,12 +2,12 @@
 //!
 //! They follow the first members in that object, so that an old catalog can adopt the branch.
 
-use futures::TryStreamExt;
 use futures::future::OptionFuture;
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use silt_base::{Error, Result, checksum};
 
-use super::{Branch, Eras, Pin, Row, Rows, Tenant, Timeline};
+use super::{Branch, DeletedBranch, Eras, Pin, Row, Rows, Tenant, Timeline};
 
 const FORMAT: u8 = 1;
 
@@ -35,6 +35,9 @@ impl BranchRecord {
                 Some(name) => rows.get(&Branch::at(timeline.tenant.id, name)).await,
                 None => {
                     let all = rows.scan(Branch::of(timeline.tenant.id));
+                    // A rescue may give its heir to a branch that is being deleted.
+                    let deleted = rows.scan(DeletedBranch::starting(timeline.tenant.id, ""));
+                    let all = all.chain(deleted.map_ok(|it| it.branch));
                     all.try_filter(|it| std::future::ready(is_its(it))).try_next().await
                 }
             }

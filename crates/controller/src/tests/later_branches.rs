@@ -1,14 +1,17 @@
 //! What an old catalog does with the branches and tenants that came after it.
 
 use object_store::ObjectStoreExt;
-use silt_api::CreateTenant;
+use silt_api::{CreateTenant, Timestamp};
 use silt_base::{ImageId, Lsn, Membership, PostgresVersion, Shard};
 use silt_objects::first_members_path;
 
 use super::fixture::{Fixture, START, name};
 use crate::Controller;
 use crate::branches::BranchPath;
-use crate::rows::{AuditEntry, CLUSTER_LOG, DeletionHold, Image, RequestId, Tenant, Timeline};
+use crate::rows::{
+    AuditEntry, Branch, CLUSTER_LOG, DeletedBranch, DeletionHold, Image, RequestId, Row, Tenant,
+    Timeline,
+};
 use crate::tenants::Origin;
 
 #[tokio::test]
@@ -59,4 +62,30 @@ async fn a_deleted_branch_is_uploaded_while_deletions_are_held() {
     fixture.put(&DeletionHold { lost: 1, newest_timeline: main.created_at }).await;
     let confirm = controller.uploader.confirm(main.reference(), Shard::WHOLE, owner, Lsn(300));
     assert_eq!(confirm.await, Ok(Lsn(300)));
+}
+
+#[tokio::test]
+async fn a_branch_that_was_undeleted_since_shares_its_id_with_no_earlier_self() {
+    for (was_deleted, new_name) in [(true, "main"), (true, "other"), (false, "other")] {
+        let fixture = Fixture::new().await;
+        let Fixture { controller: Controller { rows, history, .. }, main, .. } = &fixture;
+        let tenant = main.tenant.id;
+        let branch = rows.get(&Branch::at(tenant, "main")).await.unwrap().unwrap();
+        if was_deleted {
+            let (now, sealed, branch) = (Timestamp::now(), main.id, branch.clone());
+            rows.write(|transaction| transaction.delete(branch.key())).await.unwrap();
+            fixture.put(&DeletedBranch { deleted_at: now, purge_at: now, sealed, branch }).await;
+        }
+        let backup = fixture.back_up().await;
+        let later = Timeline { membership: Some(Membership::UNKNOWN), ..main.child(START) };
+        fixture.put(&Branch { name: new_name.into(), timeline: later.id, ..branch.clone() }).await;
+        history.search.store_first_members(&later, None).await.unwrap();
+
+        let Controller { rows, .. } = fixture.accept(&backup).await;
+        let deleted = rows.all(DeletedBranch::starting(tenant, "")).await.unwrap();
+        let mut all = Vec::from_iter(deleted.into_iter().map(|it| it.branch));
+        all.extend(rows.all(Branch::of(tenant)).await.unwrap());
+        let found = Vec::from_iter(all.iter().map(|it| (it.timeline, it.id == branch.id, it.salt)));
+        assert_eq!(found, [(main.id, false, branch.salt), (later.id, true, branch.salt)]);
+    }
 }

@@ -4,6 +4,7 @@
 mod clocks;
 mod confirmations;
 mod damaged_member;
+mod disks;
 mod faulty_store;
 mod fixture;
 mod half_working;

@@ -16,6 +16,7 @@
 //! since the pin's holder reads it from this timeline. A tail that cannot be checked is set aside on a
 //! branch of its own, or as an object if the pages at its start have expired.
 
+mod heir;
 mod survey;
 
 use std::sync::Arc;
@@ -23,23 +24,21 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use silt_api::Rescue;
-use silt_base::{
-    Error, Generation, Lsn, Member, Membership, NodeName, Result, Shard, TimelineId, TimelineSpec,
-};
+use silt_base::{Error, Lsn, Member, Membership, NodeName, Result, Shard, TimelineSpec};
 use silt_consensus::reconfiguration::is_running;
 use silt_layers::{TimelineName, is_stored_beyond};
-use silt_log_client::{Log, WriterOptions, archive};
 use silt_objects::Objects;
 use silt_wire::protocol::pages;
 
-use self::survey::{Survey, TailFate};
+use self::heir::RescuedTimeline;
+use self::survey::Survey;
 use super::{LONG_CALL, Uploader};
 use crate::branches::{Branches, record_rescue};
-use crate::cluster::{Memberships, Nodes, Shards, placement, set_membership};
+use crate::cluster::{Memberships, Nodes, Shards, set_membership};
 use crate::computes::Computes;
 use crate::history::{self, History};
 use crate::rows::{
-    AcceptedDisk, EndedBoot, Holder, Row, Rows, Timeline, TimelineRef, Work, WriteOff,
+    AcceptedDisk, Announcement, EndedBoot, Holder, Row, Rows, Timeline, TimelineRef, Work, WriteOff,
 };
 
 /// The roster may be wrong, so the acceptors are asked for this long before they are given up.
@@ -60,14 +59,6 @@ pub struct Rescuer {
     pub objects: Objects,
     pub branches: Arc<Branches>,
     pub uploader: Arc<Uploader>,
-}
-
-/// A timeline that has a survivor's tail on a quorum of its own, and no row yet.
-struct RescuedTimeline {
-    spec: TimelineSpec,
-    end: Lsn,
-    /// Whether it gets [a branch of its own](TailFate::OwnBranch).
-    is_aside: bool,
 }
 
 impl Rescuer {
@@ -95,6 +86,7 @@ impl Rescuer {
         if let Some(name) = &agreed.branch {
             self.branches.finish_change(reference.tenant, name).await?;
         }
+        Box::pin(self.announce_heir(reference)).await?;
         Ok(end)
     }
 
@@ -307,79 +299,6 @@ impl Rescuer {
         Ok(())
     }
 
-    /// Nobody else knows the heir until it is recorded, so nobody else can write it.
-    async fn seed_heir(
-        &self,
-        timeline: &Timeline,
-        survey: &Survey,
-    ) -> Result<Option<RescuedTimeline>> {
-        let Some((donor, status)) = survey.donor() else { return Ok(None) };
-        let fetch = async || self.history.log(timeline).fetch_tail(donor, status).await;
-        let (start, is_aside) = match self.tail_fate(timeline, survey).await? {
-            TailFate::Dropped => return Ok(None),
-            TailFate::Joined => (survey.end, false),
-            TailFate::OwnBranch => (status.commit, true),
-            TailFate::Object(path) => {
-                let wal = fetch().await?.concat().into();
-                archive::put_at(&self.objects, &path, timeline.id, status.commit, wal).await?;
-                tracing::warn!(%path, "set aside WAL that no branch can get");
-                return Ok(None);
-            }
-        };
-        let mut runs = fetch().await?;
-        let mut overlap = start.since(status.commit) as usize;
-        runs.retain_mut(|run| {
-            overlap -= run.split_to(overlap.min(run.len())).len();
-            !run.is_empty()
-        });
-        self.memberships.check_disks().await?;
-        let members = placement::members(&self.nodes.roster())?;
-        let membership = Some(Membership { generation: Generation(1), members, successors: None });
-        let spec = TimelineSpec { id: TimelineId::generate(), start, membership };
-        let log = self.log_of(timeline, &spec);
-        let write = async {
-            let (writer, mut end) = log.elect(WriterOptions::default()).await?;
-            for run in runs {
-                let appender = writer.clone();
-                let append = tokio::task::spawn_blocking(move || appender.append(run));
-                end = append.await.map_err(Error::internal)??;
-            }
-            writer.wait_saved(end).await?;
-            writer.close().await;
-            Ok(end)
-        };
-        match write.await {
-            Ok(end) => Ok(Some(RescuedTimeline { spec, end, is_aside })),
-            Err(error) => {
-                log.delete().await.ok();
-                Err(error)
-            }
-        }
-    }
-
-    /// The survivors' stamps date what is kept. The heir's acceptors stamped their copy too late.
-    async fn store_dates(
-        &self,
-        timeline: &Timeline,
-        survey: &Survey,
-        heir: Option<&RescuedTimeline>,
-    ) -> Result<()> {
-        let (log, objects) = (self.history.log(timeline), &self.objects);
-        let agreed_through = match heir {
-            Some(heir) if !heir.is_aside => heir.end,
-            _ => survey.proven.map_or(Lsn::ZERO, |(end, _)| end),
-        };
-        let survivors = timeline.survivors(agreed_through);
-        log.store_dates(timeline.start..survey.end, survivors, objects).await?;
-        let Some(RescuedTimeline { spec, end, .. }) = heir else { return Ok(()) };
-        let donor = timeline.survivors(*end);
-        log.copy_dates(&self.log_of(timeline, spec), spec.start..*end, donor, objects).await
-    }
-
-    fn log_of(&self, parent: &Timeline, heir: &TimelineSpec) -> Log {
-        self.history.search.acceptors.log(parent.tenant.id, heir)
-    }
-
     /// Returns false, and records nothing, if the timeline is no longer as it was surveyed.
     async fn record(
         &self,
@@ -402,6 +321,7 @@ impl Rescuer {
                 // Its copy of the WAL has dates only where the original had stamps.
                 let stamped_from = row.stamps_begin().or(heir.map(|it| it.end)).max(Some(*start));
                 let mut fork = Timeline { id: *id, stamped_from, ..point.timeline.child(*start) };
+                fork.announcement = Some(Announcement::Due);
                 set_membership(&transaction, &self.nodes.roster(), &mut fork, members.clone());
                 transaction.put(&point.pin(Holder(id.0)));
                 if heir.is_some_and(|it| it.is_aside) {

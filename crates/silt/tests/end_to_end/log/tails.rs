@@ -88,6 +88,34 @@ async fn a_rescue_keeps_a_fork_of_a_given_lsn_that_lies_in_the_tail() {
     assert_all_is_kept(&rescue_after(0, "branch create shop/fork --at HEAD").await, "fork").await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_catalog_from_before_a_rescue_adopts_what_was_committed_after_it() {
+    let cluster = shop_on(Cluster::builder().embedded()).await;
+    let catalog = cluster.dir_of("controller-1").join("catalog.redb");
+    cluster.kill_node("controller-1").await;
+    let backup = std::fs::read(&catalog).unwrap();
+    cluster.start_node("controller-1").await;
+    let cluster = strand_after(cluster, 0, "status").await;
+    cluster.silt("rescue shop --accept-loss").await;
+    // Nothing wakes or uploads its parent.
+    cluster.silt("branch create shop/fork").await;
+    write(&cluster, "fork", "new").await;
+    cluster.silt("branch upload shop/fork").await;
+
+    cluster.silt("down").await;
+    std::fs::write(catalog, backup).unwrap();
+    let refusal = cluster.try_silt("node start controller-1").await.stderr;
+    let mut start = cluster.command("node start controller-1");
+    start.env("SILT_LOST_CATALOG_EDITION", refusal.split_whitespace().last().unwrap());
+    run(&mut start).await.success();
+    cluster.silt("up --detach").await;
+    let branches = cluster.api().await.all_branches("shop", "").await.unwrap();
+    let [_, _, heir] = &branches[..] else { panic!("not all are adopted: {branches:?}") };
+    cluster.silt("rescue shop/main --accept-loss").await;
+    assert_eq!(notes(&cluster, &heir.name).await, ["old", "late"]);
+    assert_eq!(notes(&cluster, "fork").await, ["old", "late", "new"]);
+}
+
 /// Fails with `SILT_PLANTED_BUG=forks-need-no-proof`, as does the next.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rescue_keeps_a_fork_in_a_tail_whose_writer_is_forgotten() {

@@ -1,0 +1,75 @@
+//! Which of the acceptors' disks the catalog turns away.
+
+use silt_base::{Generation, Incarnation, Lsn, Member, Membership};
+use silt_objects::disks;
+use silt_wire::Role;
+
+use super::fixture::{Fixture, START, heartbeat, name};
+use crate::rows::{MemberIndex, RequestId, Row, Timeline, WriteOff};
+
+fn disk(node: &str) -> Member {
+    Member { node: name(node), incarnation: Incarnation(1) }
+}
+
+#[tokio::test]
+async fn a_removal_retires_no_disk_that_a_fork_of_a_rescued_branch_waits_for() {
+    let fixture = Fixture::new().await;
+    let Fixture { controller, main, .. } = &fixture;
+    let members = ["a", "b", "c"].map(disk).into();
+    let membership = Some(Membership { generation: Generation(1), members, successors: None });
+    let pin = main.child(Lsn(200)).pin().unwrap();
+    fixture.put(&Timeline { membership, is_ended: true, ..main.clone() }).await;
+    fixture.put(&WriteOff { timeline: main.id, end: START, heir: None, tail_end: None }).await;
+    fixture.put(&main.child(START).pin().unwrap()).await;
+    fixture.put(&pin).await;
+    let is_retired = async |node| {
+        let mut acceptor = heartbeat(Role::Acceptor, node);
+        acceptor.status.incarnation = Some(disk(node).incarnation);
+        controller.nodes.hear(&acceptor).unwrap();
+        controller.nodes.sync().await.unwrap();
+        let request = RequestId::new(rand::random());
+        controller.nodes.remove(name(node), Ok(()), true, request).await.unwrap();
+        controller.marks.raise(disk(node), 0, true).await == Ok(u64::MAX)
+    };
+    assert!(!is_retired("a").await);
+    assert!(is_retired("stranger").await);
+    controller.rows.write(|transaction| transaction.delete(pin.key())).await.unwrap();
+    assert!(is_retired("b").await);
+}
+
+#[tokio::test]
+async fn an_old_catalog_knows_of_a_later_vouch() {
+    for is_noticed in [true, false] {
+        let fixture = Fixture::new().await;
+        let (backup, search) = (fixture.back_up().await, &fixture.controller.history.search);
+        fixture.controller.marks.raise(disk("a"), 7, true).await.unwrap();
+        disks::record_vouch(&search.objects, disk("a"), 7).await.unwrap();
+        let controller = if is_noticed {
+            fixture.accept(&backup).await
+        } else {
+            fixture.restore(&backup).await;
+            let controller = fixture.another_controller();
+            controller.bootstrap.check_catalog().await.unwrap();
+            controller
+        };
+        assert_eq!(controller.marks.raise(disk("a"), 0, true).await, Ok(7));
+    }
+}
+
+#[tokio::test]
+async fn no_vouch_is_advised_for_want_of_a_disk_that_no_timeline_counts_on() {
+    let fixture = Fixture::new().await;
+    let controller = std::sync::Arc::new(fixture.another_controller());
+    let api = super::confirmations::serve_on(controller.clone()).await;
+    let mut survivor = heartbeat(Role::Acceptor, "a");
+    survivor.status.awaited = vec![disk("b")];
+    let is_advised = async || {
+        controller.nodes.hear(&survivor).unwrap();
+        api.nodes().await.unwrap().iter().any(|it| it.waiting.is_some())
+    };
+    let seat = MemberIndex { member: disk("b"), timeline: fixture.main.reference() };
+    fixture.put(&seat).await;
+    assert!(is_advised().await);
+    controller.rows.write(|transaction| transaction.delete(seat.key())).await.unwrap();
+    silt_testkit::until("the advice is gone", async || !is_advised().await).await;
+}
