@@ -20,5 +20,4 @@ A planted bug showed that the check for being listed looked needless: a dead pre
 **Cost.** If a holder and two witnesses fall silent together, changes wait, also on another controller. Nobody who is left can tell that from the case above.
 A controller's restart or death ends the appointment, so changes wait for S3 for a second or two, or for as long as fewer than three acceptors are well.
 
-**Left.** A put that is paused through a restore and two raises of the restored catalog is taken for a confirmation, since its edition counts as settled by then. That is as it was before witnesses,
-and the simulation still leaves it out.
+**Left then.** [A put that was held up through a restore](held-put-confirmed-a-lost-change.md).

@@ -12,6 +12,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use silt_base::{Member, NodeName, planted};
 
+/// So many starts of controllers stay in [`Raises`], although their editions are settled.
+const STARTS_KEPT: usize = 16;
+
 /// The making of one edition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Raise {
@@ -28,13 +31,15 @@ pub struct Raise {
 pub struct Raises {
     /// Editions before this are settled: a later one is in object storage, or they were given up.
     since: u64,
-    /// The last raise of each controller that has made an edition from `since` on, oldest first.
+    /// The last raise of each controller that has made an edition from `since` on, and of the
+    /// latest [`STARTS_KEPT`] in any case. The oldest is first.
     last: Vec<Raise>,
 }
 
 impl Raises {
-    pub fn since(since: u64) -> Self {
-        Self { since, last: Vec::new() }
+    /// Gives up all editions through `lost`.
+    pub fn after_loss(self, lost: u64) -> Self {
+        Self { since: lost + 1, ..self }
     }
 
     pub fn newest(&self) -> Option<Raise> {
@@ -50,6 +55,15 @@ impl Raises {
         !self.has_settled(raise) && !self.lists(raise)
     }
 
+    /// Like [`Self::lacks`], for a controller's own raise. That is no late put of a catalog that
+    /// was given up, so it counts even if a restored catalog has settled its edition.
+    pub fn lacks_own(&self, raise: &Raise) -> bool {
+        let may_be_crowded_out =
+            self.last.iter().filter(|it| it.edition > raise.edition).count() >= STARTS_KEPT;
+        self.lacks(raise)
+            || !self.lists(raise) && !may_be_crowded_out && !planted::is_on("own-raises-settle")
+    }
+
     fn lists(&self, raise: &Raise) -> bool {
         self.last.iter().any(|last| last.start == raise.start && last.attempt >= raise.attempt)
     }
@@ -57,8 +71,10 @@ impl Raises {
     /// `copied` is an edition of this catalog that is in object storage.
     pub fn add(&mut self, raise: Raise, copied: u64) {
         self.since = self.since.max(copied);
-        self.last.retain(|last| last.start != raise.start && last.edition >= self.since);
+        self.last.retain(|last| last.start != raise.start);
         self.last.push(raise);
+        let older = ..self.last.len().saturating_sub(STARTS_KEPT);
+        self.last.extract_if(older, |last| last.edition < self.since).for_each(drop);
     }
 }
 

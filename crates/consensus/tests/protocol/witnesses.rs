@@ -52,6 +52,7 @@ struct Controller {
     /// The newest raise that it has seen in the catalog, and its last listing of the copies.
     seen: Option<Raise>,
     listing: Vec<Raise>,
+    own: Option<Raise>,
     next: Next,
 }
 
@@ -73,8 +74,6 @@ struct World {
     /// For each raise of any catalog, the one before it.
     parents: Vec<usize>,
     confirmed: Catalog,
-    /// Whether the checker also sees what a put confirms after its edition was settled.
-    judges_held_puts: bool,
     counts: BTreeMap<&'static str, u64>,
 }
 
@@ -99,7 +98,6 @@ impl World {
             late: Vec::new(),
             parents: vec![0],
             confirmed: Catalog::default(),
-            judges_held_puts: false,
             counts: BTreeMap::new(),
         }
     }
@@ -117,7 +115,16 @@ impl World {
         let name = format!("controller-{}", index % 2).parse().unwrap();
         let start = self.random.random();
         let (lease, listing) = (Lease::new(start), Vec::new());
-        Controller { name, start, attempts: 0, lease, seen: None, listing, next: Next::List }
+        Controller {
+            name,
+            start,
+            attempts: 0,
+            lease,
+            seen: None,
+            listing,
+            own: None,
+            next: Next::List,
+        }
     }
 
     fn descends(&self, mut history: usize, ancestor: usize) -> bool {
@@ -161,7 +168,9 @@ impl World {
     /// Returns `None` if the controller finds the catalog old, and so stops.
     fn read(&self, controller: &mut Controller) -> Option<()> {
         let Catalog { raises, appointment, .. } = &self.catalog;
-        if controller.listing.iter().chain(&controller.seen).any(|raise| raises.lacks(raise)) {
+        if controller.listing.iter().chain(&controller.seen).any(|raise| raises.lacks(raise))
+            || controller.own.is_some_and(|own| raises.lacks_own(&own))
+        {
             return None;
         }
         controller.seen = raises.newest();
@@ -202,12 +211,7 @@ impl World {
                     Some(it) => controller.lease.prove(it, Proof::WitnessesAndCopy),
                     None => self.count(BY_COPY),
                 }
-                // Left out: a put that is paused until a restored catalog has settled its edition.
-                // No rule tells that from a late put, with or without witnesses.
-                let is_judged = |it| self.judges_held_puts || !self.catalog.raises.has_settled(&it);
-                if raised.raises.newest().is_some_and(is_judged) {
-                    self.confirm(raised);
-                }
+                self.confirm(raised);
                 Next::Choose
             }
             Next::Dismiss { generation, is_heard } => {
@@ -248,6 +252,7 @@ impl World {
         let copied = controller.listing.iter().map(|it| it.edition).max().unwrap_or(0);
         catalog.raises.add(Raise { edition: catalog.edition, start, attempt }, copied);
         controller.seen = catalog.raises.newest();
+        controller.own = controller.seen;
         if let Some(appointment) = &mut catalog.appointment {
             controller.lease.join_or_leave(appointment, controller.name);
         }
@@ -357,12 +362,10 @@ fn no_old_catalog_is_confirmed() {
     assert_eq!(events, [WITHOUT_STORE, BY_WITNESSES, BY_COPY, UNHEARD, REFUSED].into());
 }
 
-/// A known issue: see the README.
 #[test]
-#[should_panic(expected = "an old catalog was confirmed")]
 fn a_put_that_is_held_up_through_a_restore_confirms_nothing() {
     for seed in 0..SEEDS {
-        let mut world = World { judges_held_puts: true, ..World::new(seed) };
+        let mut world = World::new(seed);
         let mut controllers = [world.start(0), world.start(1)];
         world.run(&mut controllers, STEPS);
         assert!(!world.counts.contains_key(VIOLATION), "seed {seed}: {VIOLATION}");
@@ -395,6 +398,7 @@ fn each_rule_is_needed() {
         "anyone-holds-a-lease",
         "appointment-needs-no-copy",
         "anyone-dismisses-witnesses",
+        "own-raises-settle",
     ] {
         let fails = |seed| storm(seed).counts.contains_key(VIOLATION);
         assert!(planted::with(bug, || (0..SEEDS).any(fails)), "{bug} goes unnoticed");

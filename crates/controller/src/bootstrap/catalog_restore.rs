@@ -63,7 +63,8 @@ impl CatalogRestore {
                 transaction.put(&LostEdition(self.lost));
                 transaction.put(&DeletionHold { lost: self.lost, newest_timeline });
                 transaction.put(&Edition(self.lost));
-                transaction.put(&Raises::since(self.lost + 1));
+                let raises = transaction.get(&Key::<Raises>::all()).await?.unwrap_or_default();
+                transaction.put(&raises.after_loss(self.lost));
                 transaction.delete(Key::<Appointment>::all());
             }
             Ok(())

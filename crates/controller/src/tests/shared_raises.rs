@@ -96,8 +96,50 @@ async fn no_raise_vouches_for_a_catalog_that_lacks_one_whose_copy_is_still_on_it
     fixture.restore(&sibling).await;
     assert_eq!(kind(confirm_beside(&fixture).await.unwrap()), Some(ErrorKind::Damaged));
     drop(gate);
-    first.await.unwrap().unwrap();
+    assert_eq!(kind(first.await.unwrap()), Some(ErrorKind::Damaged));
     assert_refused(&fixture, &sibling).await;
+}
+
+#[tokio::test]
+async fn a_put_that_is_held_up_through_a_restore_confirms_nothing() {
+    let (fixture, store) = on_faulty_store().await;
+    let backup = fixture.back_up().await;
+    fixture.raise_horizon(200).await;
+    let gate = store.gate.lock().await;
+    let held = confirm_up_to_the_put(&fixture, &store).await;
+    fixture.restore(&backup).await;
+    let other = fixture.another_controller().bootstrap;
+    other.check_catalog().await.unwrap();
+    // They settle the edition of the put.
+    for _ in 0..2 {
+        other.rollback_guard.confirm().await.unwrap();
+    }
+    drop(gate);
+    assert_eq!(kind(held.await.unwrap()), Some(ErrorKind::Damaged));
+    assert_eq!(kind(confirm_beside(&fixture).await.unwrap()), Some(ErrorKind::Damaged));
+    other.rollback_guard.confirm().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_idle_controller_outlasts_any_number_of_other_starts() {
+    let fixture = Fixture::new().await;
+    for starts in [0, 3, 15, 16, 17] {
+        for _ in 0..starts {
+            fixture.another_controller().bootstrap.check_catalog().await.unwrap();
+        }
+        fixture.controller.bootstrap.rollback_guard.confirm().await.unwrap();
+    }
+}
+
+/// An open bug: see the known issues in README.md.
+#[tokio::test]
+#[should_panic(expected = "a lost change is confirmed")]
+async fn a_restore_between_a_change_and_its_raise_confirms_nothing() {
+    let fixture = Fixture::new().await;
+    let backup = fixture.back_up().await;
+    fixture.raise_horizon(200).await;
+    fixture.restore(&backup).await;
+    confirm_beside(&fixture).await.unwrap().expect_err("a lost change is confirmed");
 }
 
 #[tokio::test]

@@ -10,6 +10,7 @@
 //! that lacks a raise is refused whatever its count.
 
 mod appointments;
+mod checks;
 mod marks;
 mod vouching;
 
@@ -19,16 +20,17 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use silt_api::Timestamp;
-use silt_base::{Error, ErrorKind, Result};
+use silt_base::{ClusterVersion, Error, ErrorKind, Result};
 use silt_consensus::witness::{Lease, Proof};
 use silt_objects::Objects;
 use tokio::sync::{Mutex, Semaphore, watch};
 
+use self::checks::{check, check_own, check_raises};
 use super::edition_copies::{EditionCopies, Listing};
 use super::shared_raises::{Need, SharedRaises};
 use super::{CatalogRestore, Witnesses};
 use crate::metrics::METRICS;
-use crate::rows::{Appointment, Decision, Edition, Key, Raise, Raises, Rows, Unconfirmed};
+use crate::rows::{Appointment, Decision, Edition, Key, Raise, Raises, Rows, Unconfirmed, Version};
 
 /// Less than it takes to restore a catalog.
 const LISTING_LIFE: Duration = Duration::from_millis(500);
@@ -82,6 +84,8 @@ struct Seen {
     attempts: u64,
     /// The last one that it knows to be committed. Its copy may still be on its way.
     last_raise: Option<Raise>,
+    /// The last that it made itself, once no controller of an earlier release can drop that from [`Raises`].
+    own: Option<Raise>,
     /// The newest of a listing that the catalog has passed.
     copied: Option<Raise>,
     /// Rises whenever a holder of the lock may take in what the catalog says.
@@ -93,6 +97,8 @@ struct Raised {
     raise: Raise,
     raises: Raises,
     appointment: Option<Appointment>,
+    /// Whether it can be [`Seen::own`].
+    stays_listed: bool,
 }
 
 impl CatalogRollbackGuard {
@@ -143,9 +149,10 @@ impl CatalogRollbackGuard {
         let mut seen = self.seen.lock().await;
         let listing = self.copies.list().await?;
         (seen.edition, seen.last_raise, seen.copied) = (listing.latest, None, None);
+        seen.own = None;
         seen.readings += 1;
         let verdict = match self.ask_witnesses(&mut seen).await {
-            Ok(()) => self.check_against(&listing).await,
+            Ok(()) => self.check_against(&listing, None).await,
             refusal => refusal,
         };
         match verdict {
@@ -161,7 +168,8 @@ impl CatalogRollbackGuard {
     /// Fails with `Damaged` if the catalog has gone back. It writes nothing.
     pub async fn check_current(&self) -> Result<()> {
         let listing = self.copies.list().await?;
-        self.check_against(&listing).await?;
+        let own = self.seen.lock().await.own;
+        self.check_against(&listing, own).await?;
         self.seen.lock().await.copied = listing.raises.into_iter().max_by_key(|it| it.edition);
         Ok(())
     }
@@ -306,7 +314,7 @@ impl CatalogRollbackGuard {
             return self.raise_and_copy(None).await;
         }
         let commits = self.raises.close(|| self.rows.commits());
-        let Raised { raise, raises, appointment } = self.raise(&mut seen, None).await?;
+        let Raised { raise, raises, appointment, .. } = self.raise(&mut seen, None).await?;
         let appointment = appointment.filter(|_| self.lease.lock().is_held());
         drop(seen);
         let Some(appointment) = appointment else {
@@ -330,7 +338,8 @@ impl CatalogRollbackGuard {
         let mut seen = self.seen.lock().await;
         let commits = commits.unwrap_or_else(|| self.raises.close(|| self.rows.commits()));
         let is_first = self.is_start_unrecorded.load(Ordering::SeqCst);
-        let Raised { raise, raises, appointment } = self.raise(&mut seen, Some(&listing)).await?;
+        let Raised { raise, raises, appointment, .. } =
+            self.raise(&mut seen, Some(&listing)).await?;
         drop(seen);
         if listed_at.elapsed() > LISTING_LIFE {
             self.check_unused(raise.edition).await?;
@@ -339,10 +348,9 @@ impl CatalogRollbackGuard {
             self.have_witnessed(appointment, raises, listing.latest).await?;
         }
         self.copies.put(raise).await?;
-        if is_first || appointment.is_some() {
-            // Of two catalogs that start or appoint together, at least one sees the other's copy here.
-            self.check_current().await?;
-        }
+        // The put may have been held up through a restore. And of two catalogs that raise together,
+        // at least one sees the other's copy here.
+        self.check_current().await?;
         if is_first {
             self.is_start_unrecorded.store(false, Ordering::SeqCst);
         }
@@ -369,14 +377,15 @@ impl CatalogRollbackGuard {
         seen.edition = seen.edition.max(listing.latest);
         seen.attempts += 1;
         seen.readings += 1;
-        let Seen { edition: least, attempts: attempt, last_raise, .. } = *seen;
+        let Seen { edition: least, attempts: attempt, last_raise, own, .. } = *seen;
         let rows = self.rows.speculative();
         let raise = rows.transact(|transaction| async move {
-            let keys = (Key::all(), Key::all(), Key::<Appointment>::all());
-            let (edition, raises, mut appointment) = tokio::try_join!(
+            let keys = (Key::all(), Key::all(), Key::<Appointment>::all(), Key::<Version>::all());
+            let (edition, raises, mut appointment, version) = tokio::try_join!(
                 transaction.get(&keys.0),
                 transaction.get(&keys.1),
                 transaction.get(&keys.2),
+                transaction.get(&keys.3),
             )?;
             let Edition(edition) = edition.unwrap_or_default();
             check(edition, least)?;
@@ -385,6 +394,7 @@ impl CatalogRollbackGuard {
             let listing = self.copies.extend(listing, &raises).await?;
             // The listing may lack the last one, and this raise would vouch for it from now on.
             check_raises(&raises, listing.raises.iter().chain(&last_raise), listing.latest)?;
+            check_own(&raises, own, least)?;
             let raise = Raise { edition: edition + 1, start: self.start, attempt };
             raises.add(raise, listing.latest);
             transaction.put(&raises);
@@ -398,57 +408,15 @@ impl CatalogRollbackGuard {
                     transaction.put(&*appointment);
                 }
             }
-            Ok(Raised { raise, raises, appointment })
+            let stays_listed =
+                version.is_some_and(|it| it.cluster >= ClusterVersion::CHECKED_HISTORY);
+            Ok(Raised { raise, raises, appointment, stays_listed })
         });
         let raised = raise.await?;
         METRICS.catalog_raises.inc();
         (seen.edition, seen.last_raise) = (raised.raise.edition, Some(raised.raise));
+        seen.own = raised.stays_listed.then_some(raised.raise);
         self.note_appointment(raised.appointment.as_ref());
         Ok(raised)
     }
-
-    /// For an edition that this controller has made and not put yet, so that no other can have.
-    async fn check_unused(&self, edition: u64) -> Result<()> {
-        let listing = self.copies.list().await?;
-        if listing.raises.iter().any(|listed| listed.edition == edition) {
-            // The raise has made an old copy look current.
-            self.rows.write(|transaction| transaction.put(&Edition(0))).await?;
-            return check(0, listing.latest);
-        }
-        self.check_against(&listing).await
-    }
-
-    async fn check_against(&self, listing: &Listing) -> Result<()> {
-        check(self.edition().await?, listing.latest)?;
-        let known = self.rows.get(&Key::all()).await?.unwrap_or_default();
-        let listing = self.copies.extend(listing, &known).await?;
-        check_raises(&known, listing.raises.iter(), listing.latest)
-    }
-}
-
-fn check(edition: u64, seen: u64) -> Result<()> {
-    if edition < seen {
-        return Err(old_copy(&format!("it is at edition {edition}"), seen));
-    }
-    Ok(())
-}
-
-/// `known` must have been read after the raises were `made`.
-fn check_raises<'a>(
-    known: &Raises,
-    mut made: impl Iterator<Item = &'a Raise>,
-    latest: u64,
-) -> Result<()> {
-    if made.any(|raise| known.lacks(raise)) {
-        return Err(old_copy("a controller has changed another since", latest));
-    }
-    Ok(())
-}
-
-fn old_copy(evidence: &str, seen: u64) -> Error {
-    Error::damaged(format_args!(
-        "the catalog is an old copy: {evidence}, and the cluster has used edition {seen}. Bring \
-         back the newest catalog. Only if that is lost for good, read \"The catalog\" in \
-         docs/runbook.md, and start with --lost-catalog-edition {seen}"
-    ))
 }
