@@ -30,7 +30,7 @@ impl CatalogRestore {
         let paths = stream::iter(silt_objects::list(&self.objects, &FIRST_MEMBERS.into()).await?);
         let found = paths.map(|path| self.unknown_record(path)).buffer_unordered(OBJECTS_AT_ONCE);
         let mut records =
-            with_first_timelines(found.try_collect::<Vec<_>>().await?.into_iter().flatten());
+            with_unwritten(found.try_collect::<Vec<_>>().await?.into_iter().flatten());
         let name = |it: &BranchRecord| (it.branch.tenant, it.branch.name.clone());
         records.sort_by_key(|it| it.timeline.created_at);
         let last_of_name: HashMap<_, _> =
@@ -179,17 +179,27 @@ fn timeline_of(path: &Path) -> Option<TimelineRef> {
     Some(TimelineRef { tenant: tenant.as_ref().parse().ok()?, id: id.as_ref().parse().ok()? })
 }
 
-/// Adds a record for each tenant's first timeline that was forked before it was written.
-fn with_first_timelines(stored: impl Iterator<Item = BranchRecord>) -> Vec<BranchRecord> {
+/// Adds the timelines that may have had no writer: a tenant's first, and those that got a load.
+fn with_unwritten(stored: impl Iterator<Item = BranchRecord>) -> Vec<BranchRecord> {
     let mut all = BTreeMap::new();
-    for record in stored {
+    for mut record in stored {
+        if let Some(loaded) = record.loaded_for.take() {
+            all.entry(loaded.timeline.id).or_insert(*loaded);
+        }
         let is_first = |it: &Timeline| it.parent.is_none() && it.start == record.timeline.start;
         if let Some(timeline) = record.parent.clone().filter(is_first) {
             let (tenant, safeguards) = (record.tenant.clone(), Safeguards::PROTECTED);
             let branch =
                 Branch { safeguards, ..new_branch(FIRST_BRANCH, &timeline, tenant.created_at) };
-            let first =
-                BranchRecord { tenant, branch, timeline, eras: None, pin: None, parent: None };
+            let first = BranchRecord {
+                tenant,
+                branch,
+                timeline,
+                eras: None,
+                pin: None,
+                parent: None,
+                loaded_for: None,
+            };
             all.entry(first.timeline.id).or_insert(first);
         }
         all.insert(record.timeline.id, record);

@@ -16,6 +16,9 @@ use crate::rows::{
     Timeline,
 };
 
+/// A replacement must work without object storage, so it waits no longer for that.
+const RECORD_PATIENCE: Duration = Duration::from_secs(5);
+
 impl Branches {
     /// Makes a branch that forks from the tenant's image, as `main` once did. It shares no history,
     /// so it keeps none alive.
@@ -128,6 +131,11 @@ impl Branches {
         begin.await?;
         // If the purge cannot finish now, a task finishes it, and the replacement need not wait.
         self.finish_change(path.tenant.facts.id, with.name).await.ok();
-        self.get(path).await
+        let replaced = self.get(path).await?;
+        let record = Box::pin(self.history.search.record_load(&replaced));
+        if !matches!(tokio::time::timeout(RECORD_PATIENCE, record).await, Ok(Ok(()))) {
+            tracing::warn!(%path, "only the catalog knows of this load until its next snapshot");
+        }
+        Ok(replaced)
     }
 }

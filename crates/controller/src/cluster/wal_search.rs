@@ -25,7 +25,9 @@ use silt_objects::{
 
 use super::{AcceptorNames, Nodes, members_object, set_membership};
 use crate::bootstrap::CatalogRollbackGuard;
-use crate::rows::{BranchRecord, Row, Rows, Timeline, TimelineRef, Uploads, Work, WriteOff};
+use crate::rows::{
+    Branch, BranchRecord, Row, Rows, Timeline, TimelineRef, Uploads, Work, WriteOff,
+};
 
 /// How long a wake or a fork waits for object storage.
 const OBJECT_PATIENCE: Duration = Duration::from_secs(10);
@@ -94,6 +96,25 @@ impl WalSearch {
             return Ok(false);
         }
         self.store_first_members(timeline, None).await.map(|()| true)
+    }
+
+    /// If `branch` has the state of one that was made to be loaded, adds it to that one's record.
+    pub async fn record_load(&self, branch: &Branch) -> Result<()> {
+        let timeline = self.rows.get(&Timeline::at(branch.timeline_ref())).await?;
+        let Some(timeline @ Timeline { parent: Some(parent), .. }) = timeline else {
+            return Ok(());
+        };
+        let path = first_members_path(branch.tenant, parent);
+        let Some(object) = self.read(&path).await? else { return Ok(()) };
+        let record = members_object::branch_record(&path, &object)?;
+        let Some(mut record) = record.filter(|it| it.branch.safeguards.is_staging) else {
+            return Ok(());
+        };
+        let loaded = BranchRecord::read(&self.rows, &timeline, Some(&branch.name)).await?;
+        record.loaded_for = record.loaded_for.or(loaded.map(Box::new));
+        let members = members_object::first_members(&path, &object)?;
+        let object = members_object::encode(&path, &members, Some(&record));
+        promptly(self.objects.put(&path, object.into())).await.map(drop)
     }
 
     /// The membership that ends the change `joint`: `proposed`, unless another got its generation first.

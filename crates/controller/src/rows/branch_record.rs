@@ -20,6 +20,8 @@ pub struct BranchRecord {
     pub pin: Option<Pin>,
     /// It has no record of its own if it is a tenant's first timeline, and was never written.
     pub parent: Option<Timeline>,
+    /// The branch that got this one's state once it was loaded. That may never have a writer.
+    pub loaded_for: Option<Box<BranchRecord>>,
 }
 
 impl BranchRecord {
@@ -56,7 +58,15 @@ impl BranchRecord {
             return Ok(None);
         };
         let (pin, parent) = (pin.transpose()?.flatten(), parent.transpose()?.flatten());
-        Ok(Some(Self { tenant, branch, timeline: timeline.clone(), eras: eras?, pin, parent }))
+        Ok(Some(Self {
+            tenant,
+            branch,
+            timeline: timeline.clone(),
+            eras: eras?,
+            pin,
+            parent,
+            loaded_for: None,
+        }))
     }
 
     /// A format byte, CBOR as in the catalog, and a checksum.

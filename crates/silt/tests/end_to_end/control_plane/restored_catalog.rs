@@ -233,6 +233,18 @@ async fn branches_and_tenants_that_were_made_after_the_backup_keep_their_commits
     }
 }
 
+#[tokio::test]
+async fn so_does_a_copy_that_was_never_opened() {
+    let shop = Shop::with_backup().await;
+    let (cluster, source) = (&shop.cluster, shop.url("main", None).await.unwrap());
+    cluster.silt(&format!("tenant import copy --logical --from {source}")).await;
+    let url = cluster.url("copy/main").await;
+
+    shop.restore_catalog(true, &FIRST).await;
+    shop.api.lsn("copy", "main").await.unwrap();
+    assert_eq!(super::steps(&Session::connect(&url).await).await, "1");
+}
+
 /// An open bug: see the known issues in README.md.
 #[tokio::test]
 #[should_panic(expected = "its commits are out of reach")]
