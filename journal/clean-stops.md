@@ -42,4 +42,4 @@ hint bits is saved once more.
 
 Free-space maps of logged relations, and empty pages at a file's end, change no answer, and saving them would cost every stop. `ALTER SYSTEM` and replication slots
 belong to a compute by design. OIDs were already exact, from the shutdown checkpoint. A read-only URL has the saved pages, but a standby's planner refuses unlogged tables.
-An import still leaves unlogged rows behind.
+An import [stores them in the same way](bugs/import-dropped-unlogged-rows.md).

@@ -15,4 +15,4 @@ For any other the import asks the database's `pg_class`. If no relation has that
 **Cost.** The copy's files are listed twice, and Postgres starts twice more for each such segment. Not timed.
 Two strays that hold nothing of value are refused too, until they are removed by hand: that of an invalid index, which `CREATE INDEX CONCURRENTLY` has in
 `pg_class` while it builds, and one that an interrupted `ALTER DATABASE SET TABLESPACE` left in another tablespace. Both were seen with files placed by hand.
-A copy that lacks the end of a relation, with no segment after it, is still taken as Postgres takes it: no file records a relation's length.
+A copy that lacks the end of a relation, with no segment after it, is still taken as Postgres takes it, unless [a manifest](import-took-a-cut-backup.md) has its length.

@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use silt_postgres::directory::{PostmasterConfig, is_minimum};
+use silt_postgres::directory::{ANSWER_DEFAULTS, PostmasterConfig, is_minimum};
 
 use crate::options::Options;
 
@@ -25,13 +25,10 @@ const PINNED: &[(&str, &str)] = &[
     ("superuser_reserved_connections", "3"),
 ];
 
-/// What a role or a session may still change.
+/// What a role or a session may still change, besides [`ANSWER_DEFAULTS`].
 const DEFAULTS: &[(&str, &str)] = &[
-    ("timezone", "UTC"),
     ("log_timezone", "UTC"),
-    ("datestyle", "iso, mdy"),
     ("lc_messages", "C"),
-    ("default_text_search_config", "pg_catalog.english"),
     // Checkpoints only bound what Postgres keeps locally: storage needs none.
     ("checkpoint_timeout", "10min"),
     ("max_wal_size", "16GB"),
@@ -71,7 +68,9 @@ pub fn configuration(options: &Options) -> String {
     let sizes = [("shared_buffers", buffers.as_str()), ("temp_file_limit", temporary.as_str())];
     let operators = options.postgres_settings.iter().filter_map(|text| text.split_once('='));
     let mut text = String::new();
-    for (name, value) in DEFAULTS.iter().copied().chain(sizes).chain(operators) {
+    for (name, value) in
+        DEFAULTS.iter().copied().chain(ANSWER_DEFAULTS).chain(sizes).chain(operators)
+    {
         let _ = writeln!(text, "{} = '{}'", name.trim(), value.trim().replace('\'', "''"));
     }
     text

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use bytes::{Bytes, BytesMut};
 use silt_base::{Error, Lsn, Result};
 
-use super::{Access, Listing, PagedFile, SmallFile, Snapshot};
+use super::{ANSWER_DEFAULTS, Access, Listing, PagedFile, SmallFile, Snapshot};
 use crate::legacy::unlogged_indexes::{self, Suspects};
 use crate::page::PAGE_BYTES;
 use crate::{Sequences, Store};
@@ -69,8 +69,9 @@ impl Export {
             export.push(header(directory, None, time)?);
             export.push_files(store, directory).await?;
         }
+        let defaults = ANSWER_DEFAULTS.map(|(name, value)| format!("{name} = '{value}'\n"));
         let settings: String =
-            settings.map(|(name, value)| format!("{name} = {value}\n")).collect();
+            settings.map(|(name, value)| format!("{name} = {value}\n")).chain(defaults).collect();
         let configuration = [
             SmallFile::new("postgresql.conf", settings),
             SmallFile::new("pg_hba.conf", HOST_RULES),

@@ -14,7 +14,8 @@ pub use self::boot::{Access, Boot, PostmasterConfig, SmallFile, fixed_directorie
 pub use self::export::Export;
 pub use self::forks::{StoredFork, is_index, is_system, written_blocks};
 pub use self::path::{CONTROL_FILE, RelationPath, VERSION_FILE};
-pub use self::settings::{is_minimum, superuser_options};
+pub use self::settings::{ANSWER_DEFAULTS, is_minimum, superuser_options};
 pub use self::snapshot::{LOADED_DIRECTORIES_MAX, Listing, PagedFile, Snapshot};
 pub use self::stop_log::StopLog;
+pub(crate) use self::stop_log::prepare_unlogged_page;
 pub use self::toast::toast_indexes;

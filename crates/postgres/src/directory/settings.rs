@@ -40,6 +40,13 @@ pub fn pinned(version: PostgresVersion) -> impl Iterator<Item = (&'static str, &
     PINNED.into_iter().chain(later.map(|(_, name, value)| (name, value)))
 }
 
+/// The defaults on which answers depend, so that an export has them too.
+pub const ANSWER_DEFAULTS: [(&str, &str); 3] = [
+    ("timezone", "UTC"),
+    ("datestyle", "iso, mdy"),
+    ("default_text_search_config", "pg_catalog.english"),
+];
+
 /// Postgres does not start with fewer slots than it has prepared transactions.
 pub const PREPARED_TRANSACTIONS_MIN: usize = 100;
 

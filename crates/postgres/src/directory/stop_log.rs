@@ -38,7 +38,9 @@ impl Snapshot {
 
     /// The epoch of those relations, unless their stop vouches for their indexes. It takes no read.
     pub fn doubted_epoch(&self) -> Option<Lsn> {
+        // Only an import's epoch ends where it begins, and its pages have been through no eviction.
         self.unlogged_epoch
+            .filter(|&epoch| epoch != self.position())
             .filter(|&epoch| !is_vouching(self.control.version, self.last_record, epoch))
     }
 
@@ -81,10 +83,7 @@ impl StopLog {
 
     /// Saves a page of such a file, which storage may lack.
     pub fn unlogged_page(&mut self, id: PageId, mut page: Page) {
-        if id.fork == Fork::Main {
-            gist::forget_fake_lsns(&mut page);
-            sequences::make_exact(id, &mut page);
-        }
+        prepare_unlogged_page(id, &mut page);
         self.push_page(id, &page);
     }
 
@@ -143,6 +142,14 @@ impl StopLog {
         self.boundary =
             Boundary { last_start: layout::skip_header(end), end: end + log.len() as u64 };
         self.run.extend(log);
+    }
+}
+
+/// Takes from a page of an unlogged relation what held only for the Postgres that wrote it.
+pub(crate) fn prepare_unlogged_page(id: PageId, page: &mut Page) {
+    if id.fork == Fork::Main {
+        gist::forget_fake_lsns(page);
+        sequences::make_exact(id, page);
     }
 }
 

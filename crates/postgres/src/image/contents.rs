@@ -17,7 +17,8 @@ use crate::key::{self, Database};
 use crate::page::{HEADER_BYTES, PAGE_BYTES, header};
 use crate::slru::{SEGMENT_PAGES, Slru};
 use crate::state::{
-    ClockSteps, CommitTime, Counters, Fingerprint, Item, LastRecord, LatestCommit, NextXid,
+    CleanStop, ClockSteps, CommitTime, Counters, Fingerprint, Item, LastRecord, LatestCommit,
+    NextXid,
 };
 use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
 use crate::wal::{PREPARED_BYTES_MAX, PREPARED_TRANSACTIONS_MAX};
@@ -53,6 +54,8 @@ pub struct Contents<'a> {
     pub has_checksums: bool,
     /// By first key, ascending.
     pub sources: Vec<(Key, Values)>,
+    /// The unlogged relations that hold something, which are stored as a clean stop stores them.
+    pub saved: HashSet<RelationFile>,
     /// The segments that Postgres does not read, and that are not blank. No source has their pages.
     strays: Vec<RelationPath>,
     relation_files: Vec<RelationPath>,
@@ -104,6 +107,7 @@ impl<'a> Contents<'a> {
             position,
             has_checksums: file.has_data_checksums,
             sources: Vec::new(),
+            saved: HashSet::new(),
             strays: Vec::new(),
             relation_files: Vec::new(),
         };
@@ -129,6 +133,9 @@ impl<'a> Contents<'a> {
         contents.add_item(&LastRecord::new(boundary, Some(Fingerprint::default())));
         contents.add_prepared(next_xid)?;
         contents.add_databases()?;
+        if !contents.saved.is_empty() {
+            contents.add_item(&CleanStop { epoch: position, end: position });
+        }
         if !planted::is_on("import-takes-what-cannot-start") {
             contents.check_that_it_starts()?;
         }
@@ -260,11 +267,17 @@ impl<'a> Contents<'a> {
         let files = self.reachable(files)?;
         let unlogged: HashSet<_> =
             files.iter().filter(|file| file.fork == Fork::Init).map(|file| file.relation).collect();
+        for &relation in &unlogged {
+            if !self.is_reset(relation)? {
+                self.saved.insert(relation);
+                self.add(relation.epoch_key(), self.position.0.to_le_bytes().to_vec());
+            }
+        }
         let mut sizes = BTreeMap::new();
         for file in files {
             let is_kept = match file.fork {
                 Fork::Init => true,
-                _ if unlogged.contains(&file.relation) => false,
+                _ if unlogged.contains(&file.relation) => self.saved.contains(&file.relation),
                 // Ingest could not keep such a map true, and a vacuum rebuilds it.
                 Fork::FreeSpace => !self.is_index(file.relation),
                 _ => true,
@@ -279,6 +292,26 @@ impl<'a> Contents<'a> {
             self.add(key, blocks.to_le_bytes().to_vec());
         }
         Ok(())
+    }
+
+    /// Whether an unlogged relation is as a crash leaves it: a copy of its init fork.
+    fn is_reset(&self, relation: RelationFile) -> Result<bool> {
+        let path = |fork| path_of(RelationPath { relation, fork, segment: 0 }, self.version);
+        let Some(main) = self.tree.file_if_present(&path(Fork::Main))? else { return Ok(true) };
+        let init = self.tree.file(&path(Fork::Init))?;
+        let pages = count_pages(&init, &path(Fork::Init), FILE_BLOCKS)?;
+        if count_pages(&main, &path(Fork::Main), FILE_BLOCKS)? != pages {
+            return Ok(false);
+        }
+        let [mut first, mut now] = [[0; PAGE_BYTES]; 2];
+        for offset in (0..u64::from(pages)).map(|block| block * PAGE_BYTES as u64) {
+            init.read_exact_at(&mut first, offset)?;
+            main.read_exact_at(&mut now, offset)?;
+            if first != now {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Postgres reads no segment after one that is missing or not full.
@@ -350,6 +383,12 @@ fn is_empty_heap_page(page: &[u8]) -> Result<bool> {
     let pointers = page.get(HEADER_BYTES..header::LOWER.read(page)?.into());
     Ok(ends == [PAGE_BYTES as u16; 2]
         && pointers.is_some_and(|pointers| pointers.iter().all(|byte| *byte == 0)))
+}
+
+/// Those from which an image takes anything.
+pub fn directories_read() -> impl Iterator<Item = &'static str> {
+    let own = ["base", "global", path::TABLESPACES, path::PREPARED];
+    own.into_iter().chain(Slru::ALL.map(Slru::directory))
 }
 
 pub fn path_of(file: RelationPath, version: PostgresVersion) -> String {

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use silt_base::{Context, Error, PostgresVersion, Result, planted};
 
 use super::Progress;
+use super::backup_manifest::{self, BACKUP_MANIFEST};
 use super::placeholders::Placeholders;
 use super::staging::{RECOVERY_SIGNAL, STANDBY_SIGNAL};
 use crate::directory::path::{TABLESPACES, VERSION_FILE, tablespace_path};
@@ -22,12 +23,20 @@ use crate::directory::path::{TABLESPACES, VERSION_FILE, tablespace_path};
 pub const PID_FILE: &str = "postmaster.pid";
 const WAL: &str = "pg_wal";
 /// Present in a directory that is itself a base backup.
-const BACKUP_LABEL: &str = "backup_label";
+pub const BACKUP_LABEL: &str = "backup_label";
 /// Stands for the links under `pg_tblspc`, in a base backup that was made as tar archives.
 const TABLESPACE_MAP: &str = "tablespace_map";
 /// What is copied besides the directories `pg_*`.
-const DATA: [&str; 7] =
-    ["base", "global", VERSION_FILE, BACKUP_LABEL, TABLESPACE_MAP, STANDBY_SIGNAL, RECOVERY_SIGNAL];
+const DATA: [&str; 8] = [
+    "base",
+    "global",
+    VERSION_FILE,
+    BACKUP_LABEL,
+    BACKUP_MANIFEST,
+    TABLESPACE_MAP,
+    STANDBY_SIGNAL,
+    RECOVERY_SIGNAL,
+];
 /// That of the coarsest file systems that Postgres runs on.
 const FILE_TIME_RESOLUTION: Duration = Duration::from_secs(1);
 /// A common place for the server's own log, which is often a link and holds no data.
@@ -46,6 +55,7 @@ pub fn copy_data(
 ) -> Result<()> {
     let listing = Listing::of(source, version)?;
     listing.check_complete()?;
+    backup_manifest::check(&listing.files, |path| Ok(listing.open(path)?.0))?;
     if source.join(PID_FILE).try_exists()? {
         // From then on, a write cannot leave a file with the time that was listed.
         std::thread::sleep(FILE_TIME_RESOLUTION);

@@ -1,6 +1,7 @@
 //! Turns a data directory into the image that a tenant's first timeline forks from.
 
 mod adoption;
+mod backup_manifest;
 mod checksums;
 mod confinement;
 mod contents;
@@ -20,6 +21,7 @@ mod tablespaces;
 mod tests;
 mod tree;
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -37,7 +39,9 @@ pub use self::sanitizer::{CLOSE_DATABASES, Change, OPEN_DATABASES, Sanitizer, Su
 pub use self::source::{Progress, Source};
 use self::staging::StagingDirectory;
 use self::tree::Tree;
-use crate::page::PAGE_BYTES;
+use crate::directory::prepare_unlogged_page;
+use crate::page::{PAGE_BYTES, Page};
+use crate::{PageId, RelationFile};
 
 /// Owns [`APP_DATABASE`], and may create databases and roles.
 pub const APP_ROLE: &str = "app";
@@ -54,6 +58,8 @@ pub struct DirectoryImage {
     bytes: u64,
     has_checksums: bool,
     tree: Arc<Tree>,
+    /// See [`Contents::saved`].
+    saved: Arc<HashSet<RelationFile>>,
     sources: std::vec::IntoIter<(Key, Values)>,
     reading: Option<OpenFile>,
     /// Keeps a directory of our own making until it has been read.
@@ -84,6 +90,7 @@ impl DirectoryImage {
             has_checksums: contents.has_checksums,
             bytes: contents.sources.iter().map(|(_, source)| source.length()).sum(),
             sources: contents.sources.into_iter(),
+            saved: Arc::new(contents.saved),
             tree,
             reading: None,
             staging: None,
@@ -112,6 +119,7 @@ impl DirectoryImage {
             bytes: sources.iter().map(|(_, source)| source.length()).sum(),
             sources: sources.into_iter(),
             tree: self.tree.clone(),
+            saved: self.saved.clone(),
             reading: None,
             staging: self.staging.clone(),
         }
@@ -140,6 +148,14 @@ impl DirectoryImage {
                 }
                 if (key.kind, key.block) == (Key::STRIPED, 0) {
                     metapages::cover_contents(&mut page);
+                }
+                if key.kind == Key::STRIPED
+                    && let id = PageId::of_key(key)?
+                    && self.saved.contains(&id.relation)
+                {
+                    let mut unlogged = Page::from_bytes(&page)?;
+                    prepare_unlogged_page(id, &mut unlogged);
+                    page.copy_from_slice(unlogged.bytes());
                 }
                 return Ok(Some((key, page.into())));
             }

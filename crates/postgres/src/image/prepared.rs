@@ -8,14 +8,12 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use silt_base::{Error, ErrorKind, PostgresVersion, Result};
 
-use super::contents::Values;
+use super::contents::{Values, directories_read};
 use super::copy::FileVersion;
 use super::placeholders::{Originals, Placeholders};
 use super::staging::StagingDirectory;
 use super::tree::Tree;
 use super::{DirectoryImage, Progress, Sanitizer, Source, adoption, side_by_side, tablespaces};
-use crate::directory::path::{PREPARED, TABLESPACES};
-use crate::slru::Slru;
 
 /// A private copy of a source, with Silt's roles and without the source's privileges and secrets.
 #[derive(Clone, Serialize, Deserialize)]
@@ -97,13 +95,11 @@ impl PreparedCopy {
 /// The copy may stay for long, and nothing has sanitized its WAL or the texts of statements that
 /// `pg_stat_statements` saved.
 fn delete_what_is_not_read(tree: &Tree, work_directory: &Path) -> Result<()> {
-    let read = ["base", "global", TABLESPACES, PREPARED].into_iter();
-    let read = read.chain(Slru::ALL.map(Slru::directory));
     // The source's code cannot replace a part of this path with a link.
     let private = Permissions::from_mode(0o700);
     let trash = tempfile::Builder::new().permissions(private).tempdir_in(work_directory)?;
     for name in tree.names(".")? {
-        if !read.clone().any(|path| Path::new(path).starts_with(&name)) {
+        if !directories_read().any(|path| Path::new(path).starts_with(&name)) {
             tree.rename(&name, trash.path().join(&name))?;
         }
     }

@@ -9,22 +9,29 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::json;
 use silt_api::{At, Client, PostgresUrl, UrlQuery};
 use silt_base::{Context as _, Error, Result};
+use silt_postgres::Binaries;
 use similar::TextDiff;
 
 use super::arguments::BranchPath;
 use super::connect::postgres_client;
 use crate::context::Context;
 
-/// Each database's name, whether the caller may connect to it, and the encoding for its dump, as
-/// JSON. Nothing can be converted from `SQL_ASCII`.
-const DATABASES: &str = "select pg_catalog.json_agg(pg_catalog.json_build_array(datname,
+/// The major version, and then each database's name, whether the caller may connect to it, and the
+/// encoding for its dump, as JSON. Nothing can be converted from `SQL_ASCII`.
+const DATABASES: &str = "select pg_catalog.json_build_array(
+    pg_catalog.current_setting('server_version_num')::int / 10000,
+    pg_catalog.json_agg(pg_catalog.json_build_array(datname,
         datallowconn and datconnlimit not in (-2, 0)
             and pg_catalog.has_database_privilege(oid, 'connect'),
         case encoding when 0 then 'SQL_ASCII' else 'UTF8' end)
-        order by datname)
+        order by datname))
     from pg_catalog.pg_database where datname <> 'template0'";
-/// `pg_dump` leaves these out.
-const INVALID_INDEXES: &str = "set search_path = '';
+/// What `pg_dump` leaves out: the versions of extensions, what belongs to each, and invalid indexes.
+const NOT_DUMPED: &str = "set search_path = '';
+    select format('Extension %I has version %s', extname, extversion) from pg_extension order by extname;
+    select format('Extension %I has %s', extname, pg_describe_object(classid, objid, 0)) collate \"C\"
+    from pg_depend join pg_extension on (refclassid, refobjid) = (pg_extension.tableoid, oid)
+    where deptype = 'e' order by 1;
     select 'Invalid: ' || pg_get_indexdef(indexrelid) from pg_index where not indisvalid order by 1";
 
 #[derive(clap::Args)]
@@ -62,9 +69,15 @@ impl FromStr for Side {
     }
 }
 
+/// What [`DATABASES`] says of a side.
+struct Server {
+    url: String,
+    major: u32,
+    databases: Vec<(String, bool, String)>,
+}
+
 impl Side {
-    /// The roles, and then each database with its settings and its schema.
-    async fn schema(&self, client: &Client) -> Result<String> {
+    async fn server(&self, client: &Client) -> Result<Server> {
         let which = UrlQuery { at: self.at, admin: false };
         let url = &client.url(&self.path.tenant, &self.path.branch, which).await?.url;
         let query = psql_arguments(DATABASES);
@@ -76,25 +89,30 @@ impl Side {
                 .or(Err(error))?,
             listing => listing?,
         };
-        let databases: Vec<(String, bool, String)> =
+        let (major, databases) =
             serde_json::from_slice(&listing).map_err(Error::internal).context(&self.label)?;
+        Ok(Server { url: url.clone(), major, databases })
+    }
 
+    /// The roles, and then each database with its settings and its schema, as Postgres `major` dumps them.
+    async fn schema(&self, Server { url, databases, .. }: &Server, major: u32) -> Result<String> {
+        let [pg_dump, pg_dumpall] = ["pg_dump", "pg_dumpall"].map(|name| program_of(major, name));
         let (any, ..) = databases.iter().find(|(_, is_open, _)| *is_open).ok_or_else(|| {
             Error::unavailable(format_args!("{} has no database to connect to", self.label))
         })?;
         // A name by itself would be taken for a connection string if it had `=` in it.
         let any = format!("dbname='{}'", any.replace('\\', r"\\").replace('\'', r"\'"));
         let roles = ["--roles-only", "--no-role-passwords", "--database", &any];
-        let mut text = dump::essence(&self.output_of("pg_dumpall", url, &roles).await?);
-        for (name, is_open, encoding) in &databases {
+        let mut text = dump::essence(&self.output_of(&pg_dumpall, url, &roles).await?);
+        for (name, is_open, encoding) in databases {
             if *is_open {
                 let (url, schema) = (
                     with_database(url, name)?,
                     ["--schema-only", "--create", "--encoding", encoding],
                 );
-                text += &dump::essence(&self.output_of("pg_dump", &url, &schema).await?);
-                let invalid = psql_arguments(INVALID_INDEXES);
-                text += &dump::essence(&self.output_of("psql", &url, &invalid).await?);
+                text += &dump::essence(&self.output_of(&pg_dump, &url, &schema).await?);
+                let rest = psql_arguments(NOT_DUMPED);
+                text += &dump::essence(&self.output_of("psql", &url, &rest).await?);
             } else {
                 eprintln!(
                     "{}: database {name:?} is closed, so only its name is compared",
@@ -120,6 +138,14 @@ impl Side {
     }
 }
 
+/// That version's own program where it is installed, and else the one on the `PATH`.
+fn program_of(major: u32, name: &str) -> String {
+    let own = || Some(Binaries::find(major.to_string().parse().ok()?).ok()?.path(name));
+    own()
+        .filter(|path| path.exists())
+        .map_or_else(|| name.into(), |path| path.display().to_string())
+}
+
 fn psql_arguments(sql: &str) -> [&str; 6] {
     ["--no-psqlrc", "--quiet", "--no-align", "--tuples-only", "--command", sql]
 }
@@ -132,10 +158,21 @@ fn with_database(url: &str, name: &str) -> Result<String> {
 impl Diff {
     pub async fn run(self, context: &Context) -> Result<ExitCode> {
         let client = context.client()?;
-        let (old, new) = tokio::try_join!(self.old.schema(&client), self.new.schema(&client))?;
+        let (old, new) = tokio::try_join!(self.old.server(&client), self.new.server(&client))?;
+        let closed = old.databases.iter().find(|(_, is_open, _)| !is_open);
+        // Two versions of `pg_dump` would word the same schema differently.
+        let major = old.major.max(new.major);
+        let (old, new) =
+            tokio::try_join!(self.old.schema(&old, major), self.new.schema(&new, major))?;
         let changes = TextDiff::from_lines(&old, &new);
         let diff = changes.unified_diff().header(&self.old.label, &self.new.label).to_string();
         let is_same = diff.is_empty();
+        if is_same && let Some((name, ..)) = closed {
+            return Err(Error::conflict(format_args!(
+                "cannot tell whether the schemas are the same, since database {name:?} is closed: \
+                 let `app` connect to it. The open databases do not differ"
+            )));
+        }
         let text = if is_same { "The schemas are the same." } else { diff.trim_end() };
         context
             .output

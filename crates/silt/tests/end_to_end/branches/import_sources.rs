@@ -119,3 +119,81 @@ async fn root_that_cannot_give_files_away_exports_and_imports() {
     }
     assert_eq!(cluster.connect("shop/main").await.number(COUNT).await, 1000);
 }
+
+#[tokio::test]
+async fn a_backup_is_held_to_its_manifest_until_it_has_run() {
+    let (cluster, (source, session)) = tokio::join!(Cluster::start(), primary(1));
+    session.execute(ORDERS).await;
+    let table = session.value("SELECT pg_relation_filepath('orders')").await;
+    let backups = ["NONE", "CRC32C", "SHA224"].map(|sum| (sum, Stock::new().unwrap()));
+    for (sum, backup) in &backups {
+        back_up(&source, backup, &format!("--manifest-checksums={sum}")).await;
+        let file = backup.data().join(&table);
+        let whole = fs::read(&file).unwrap();
+        let mut damaged = whole[..8192].to_vec();
+        if *sum != "NONE" {
+            damaged.resize(whole.len(), 0);
+        }
+        fs::write(&file, damaged).unwrap();
+        let refusal = cluster.try_silt(&import(backup)).await.failure();
+        assert!(refusal.contains(&format!("the backup is damaged: {table} ")), "{refusal}");
+        fs::write(&file, whole).unwrap();
+    }
+    let [_, (_, used), (_, whole)] = backups;
+    cluster.silt(&import(&whole).replace("import shop", "import whole")).await;
+    assert_eq!(cluster.connect("whole/main").await.number(COUNT).await, 1000);
+
+    let (mut used, session) = start(used).await;
+    session.execute("INSERT INTO orders SELECT generate_series(1001, 2000)").await;
+    let later = Stock::new().unwrap();
+    back_up(&used, &later, "--no-manifest").await;
+    used.stop().unwrap();
+    fs::copy(used.data().join("backup_manifest"), later.data().join("backup_manifest")).unwrap();
+    later.take_files().unwrap();
+    for (name, source) in [("used", &used), ("later", &later)] {
+        cluster.silt(&format!("tenant import {name} --from {}", source.data().display())).await;
+        assert_eq!(cluster.connect(&format!("{name}/main")).await.number(COUNT).await, 2000);
+    }
+}
+
+#[tokio::test]
+async fn unlogged_rows_of_a_stopped_source_arrive_and_last_until_a_crash() {
+    const FILL: &str =
+        "INSERT INTO orders (at) SELECT point(n, n) FROM generate_series(1, 50000) n";
+    let (cluster, (mut source, session)) = tokio::join!(Cluster::start(), primary(1));
+    session.execute("CREATE UNLOGGED TABLE orders (id serial PRIMARY KEY, at point)").await;
+    session.execute(&format!("CREATE INDEX places ON orders USING gist (at); {FILL}")).await;
+    session.execute("CREATE UNLOGGED TABLE untouched AS SELECT 1").await;
+    let index_file = session.value("SELECT pg_relation_filenode('places')").await;
+    source.stop().unwrap();
+    cluster.silt(&format!("{} --shards 2", import(&source))).await;
+    cluster.silt("branch create shop/fork --from main").await;
+
+    let app = cluster.connect("shop/main").await;
+    assert_eq!(app.number(COUNT).await, 50_000);
+    assert_eq!(app.value("SELECT pg_relation_filenode('places')").await, index_file);
+    app.execute(FILL).await;
+    cluster.silt("compute stop shop/main").await;
+    let app = cluster.connect("shop/main").await;
+    app.execute("SET enable_seqscan = off").await;
+    assert_eq!(app.number("SELECT max(id) FROM orders").await, 100_000);
+    assert_eq!(app.number(&format!("{COUNT} WHERE at <@ box '(1,1),(9000,9000)'")).await, 18_000);
+    assert_eq!(app.number("SELECT count(*) FROM untouched").await, 1);
+
+    assert_eq!(cluster.connect("shop/fork").await.number(COUNT).await, 50_000);
+    cluster.try_silt("compute stop shop/fork --kill").await;
+    cluster.connect("shop/fork").await.execute("INSERT INTO untouched VALUES (2)").await;
+    cluster.silt("compute stop shop/fork").await;
+    assert_eq!(cluster.connect("shop/fork").await.number(COUNT).await, 0);
+}
+
+#[tokio::test]
+async fn an_export_has_the_defaults_on_which_answers_depend() {
+    const ANSWERS: &str = "SELECT to_tsvector('shoes')::text || current_setting('timezone')";
+    let (cluster, mut plain) = (Cluster::start().await, Stock::new().unwrap());
+    let expected = cluster.create_tenant("shop").await.value(ANSWERS).await;
+    cluster.silt(&format!("tenant export shop/main --to {}", plain.data().display())).await;
+    plain.start(&["fsync=off"]).unwrap();
+    let url = format!("postgresql:///app?user=admin&host={}", plain.root().display());
+    assert_eq!(Session::connect(&url).await.value(ANSWERS).await, expected);
+}

@@ -111,7 +111,8 @@ async fn no_state_from_within_sanitizing_opens_a_closed_database() {
     cluster.silt(&format!("branch create shop/fork {within}")).await;
     assert_closed("shop/fork").await;
     assert_closed(&format!("shop/main {within}")).await;
-    cluster.silt("diff shop/main shop/fork --exit-code").await;
+    let doubt = cluster.try_silt("diff shop/main shop/fork --exit-code").await.failure();
+    assert!(doubt.contains("The open databases do not differ"), "{doubt}");
     let limits = "SELECT datconnlimit FROM pg_database WHERE NOT datallowconn ORDER BY datname";
     assert_eq!(cluster.connect("shop/main").await.rows(limits).await, ["7", "-1"]);
 }

@@ -1,6 +1,7 @@
 //! What surrounds a cluster: the command line, the documents, the console and the benchmarks.
 
 mod benchmarks;
+mod diffs;
 mod doctor;
 mod documents;
 mod failed_runs;

@@ -1,0 +1,41 @@
+//! `silt diff` calls two schemas the same only if it has seen that they are.
+
+use std::os::unix::fs::symlink;
+
+use silt_testkit::{Cluster, run};
+
+const DIFF: &str = "diff shop/main shop/fork";
+
+#[tokio::test]
+async fn an_update_of_an_extension_is_a_difference() {
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await.execute("CREATE EXTENSION pg_trgm VERSION '1.3'").await;
+    cluster.silt("branch create shop/fork --from main").await;
+    cluster.connect("shop/fork").await.execute("ALTER EXTENSION pg_trgm UPDATE").await;
+    let diff = cluster.try_silt(DIFF).await.success();
+    assert!(diff.contains("-Extension pg_trgm has version 1.3"), "{diff}");
+    assert!(diff.contains("+Extension pg_trgm has function public.strict_word_sim"), "{diff}");
+}
+
+#[tokio::test]
+async fn a_closed_database_is_not_called_the_same() {
+    let cluster = Cluster::start().await;
+    let app = cluster.create_tenant("shop").await;
+    app.execute("CREATE DATABASE other ALLOW_CONNECTIONS false").await;
+    cluster.silt("branch create shop/fork --from main").await;
+    assert!(cluster.try_silt(DIFF).await.failure().contains("cannot tell"));
+    app.execute("CREATE TABLE added ()").await;
+    assert!(cluster.try_silt(DIFF).await.success().contains("-CREATE TABLE public.added"));
+}
+
+#[tokio::test]
+async fn the_tenants_own_pg_dump_comes_before_the_one_on_the_path() {
+    let (cluster, programs) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    cluster.silt("tenant create shop").await;
+    cluster.silt("branch create shop/fork --from main").await;
+    for name in ["pg_dump", "pg_dumpall"] {
+        symlink("/bin/false", programs.path().join(name)).unwrap();
+    }
+    let path = format!("{}:{}", programs.path().display(), std::env::var("PATH").unwrap());
+    assert!(run(cluster.command(DIFF).env("PATH", path)).await.success().contains("the same"));
+}
