@@ -7,16 +7,18 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 
-use silt_base::{Context, Error, Result};
+use silt_base::{Context, Error, Lsn, Result};
 
 use super::contents::{Contents, path_of};
 use super::sanitizer::{self, REFUSE_INIT_FORKS, SuperuserAccess};
 use super::staging::{RECOVERY_SIGNAL, ROLES, STANDBY_SIGNAL, StagingDirectory, TEMPLATE_DATABASE};
 use super::{ADMIN_ROLE, APP_DATABASE, APP_ROLE, Sanitizer, checksums};
 use crate::RelationFile;
+use crate::directory::control::ControlFile;
 use crate::directory::path::PREPARED;
 
 const ADOPT_CLUSTER: &str = include_str!("sql/adopt_cluster.sql");
+const ADVANCE_SEQUENCES: &str = include_str!("sql/advance_sequences.sql");
 
 /// The database that clients expect to find.
 const MAINTENANCE_DATABASE: &str = "postgres";
@@ -44,13 +46,14 @@ pub struct Adopted {
     tables: u64,
 }
 
-/// Also returns each privilege, secret or stray segment that was left behind.
+/// Recovers a standby as far as it had `applied`. Also returns each privilege, secret or stray segment that was left behind.
 pub fn adopt(
     staging: &StagingDirectory,
+    applied: Option<Lsn>,
     sanitizer: &mut Sanitizer,
 ) -> Result<(Vec<Adopted>, Vec<String>)> {
-    let has_data_checksums = make_startable(staging).context("recovering the copy")?;
-    if has_data_checksums {
+    let control = make_startable(staging, applied).context("recovering the copy")?;
+    if control.has_data_checksums {
         checksums::check_copy(&staging.tree()?, staging.binaries.version())?;
     }
     let mut removed = sanitizer.clear_catalogs(staging)?;
@@ -71,6 +74,11 @@ pub fn adopt(
     }
     let heir = if first == ADMIN_ROLE { APP_ROLE } else { &first };
     removed.extend(sanitizer.sanitize(staging, Some(heir))?);
+    if control.is_standby {
+        for database in staging.rows(TEMPLATE_DATABASE.as_bytes(), "", sanitizer::DATABASES)? {
+            staging.run_script(&database, ADVANCE_SEQUENCES)?;
+        }
+    }
     let orphans = drop_orphaned_strays(staging)?;
     drop_dead_secrets(staging)?;
     Ok((counted, removed.into_iter().map(|change| change.line).chain(orphans).collect()))
@@ -146,8 +154,8 @@ pub fn choose_database(
     })
 }
 
-/// Returns whether the copy's pages have checksums.
-fn make_startable(staging: &StagingDirectory) -> Result<bool> {
+/// Returns the control file as the source had it.
+fn make_startable(staging: &StagingDirectory, applied: Option<Lsn>) -> Result<ControlFile> {
     let data = staging.data();
     let was_to_follow = data.join(STANDBY_SIGNAL).try_exists()?;
     for name in LEFT_BEHIND {
@@ -166,10 +174,10 @@ fn make_startable(staging: &StagingDirectory) -> Result<bool> {
     let file = staging.configure()?;
     staging.binaries.account().take(&data)?;
     if file.is_standby || was_to_follow {
-        staging.promote()?;
+        staging.promote(applied)?;
     }
     staging.execute(TEMPLATE_DATABASE, "")?;
-    Ok(file.has_data_checksums)
+    Ok(file)
 }
 
 /// Fails if some are not there.

@@ -2,6 +2,7 @@
 
 mod adoption;
 mod backup_manifest;
+mod brin_summaries;
 mod checksums;
 mod confinement;
 mod contents;
@@ -20,6 +21,7 @@ mod tablespaces;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod visibility_maps;
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -41,7 +43,7 @@ use self::staging::StagingDirectory;
 use self::tree::Tree;
 use crate::directory::prepare_unlogged_page;
 use crate::page::{PAGE_BYTES, Page};
-use crate::{PageId, RelationFile};
+use crate::{Fork, PageId, RelationFile};
 
 /// Owns [`APP_DATABASE`], and may create databases and roles.
 pub const APP_ROLE: &str = "app";
@@ -144,10 +146,13 @@ impl DirectoryImage {
                 file.read_exact_at(&mut page, u64::from(index) * PAGE_BYTES as u64)?;
                 let key = Key { block: first.block + index, ..*first };
                 if *is_original && self.has_checksums {
-                    checksums::check_page(&page, key.block).context(path)?;
+                    checksums::check_page(&page, key.block).context(&path)?;
                 }
                 if (key.kind, key.block) == (Key::STRIPED, 0) {
                     metapages::cover_contents(&mut page);
+                }
+                if (key.kind, key.part) == (Key::STRIPED, Fork::Main as u8) {
+                    brin_summaries::drop_orphans(&self.tree, path, key.block, &mut page)?;
                 }
                 if key.kind == Key::STRIPED
                     && let id = PageId::of_key(key)?

@@ -11,9 +11,13 @@ use silt_base::{Error, ErrorKind, PostgresVersion, Result};
 use super::contents::{Values, directories_read};
 use super::copy::FileVersion;
 use super::placeholders::{Originals, Placeholders};
+use super::source::Copied;
 use super::staging::StagingDirectory;
 use super::tree::Tree;
-use super::{DirectoryImage, Progress, Sanitizer, Source, adoption, side_by_side, tablespaces};
+use super::{
+    DirectoryImage, Progress, Sanitizer, Source, adoption, side_by_side, tablespaces,
+    visibility_maps,
+};
 
 /// A private copy of a source, with Silt's roles and without the source's privileges and secrets.
 #[derive(Clone, Serialize, Deserialize)]
@@ -44,11 +48,11 @@ impl PreparedCopy {
         let mut placeholders = Placeholders::default();
         let (staging, landed, (databases, removed)) = loop {
             let mut staging = StagingDirectory::for_source(work_directory, postgres)?;
-            let landed = source.copy(&staging, &mut placeholders, progress)?;
+            let Copied { landed, applied } = source.copy(&staging, &mut placeholders, progress)?;
             staging.originals = placeholders.originals.clone();
             tablespaces::keep_inside(&staging.data(), postgres)?;
             let mut sanitizer = Sanitizer::new(work_directory, postgres)?;
-            let adopted = adoption::adopt(&staging, &mut sanitizer);
+            let adopted = adoption::adopt(&staging, applied, &mut sanitizer);
             // That voids a refusal too.
             if !placeholders.were_used()? {
                 break (staging, landed, adopted?);
@@ -56,6 +60,7 @@ impl PreparedCopy {
         };
 
         let image = DirectoryImage::with_originals(&staging.data(), &staging.originals)?;
+        visibility_maps::clear_stale_bits(&image, postgres)?;
         delete_what_is_not_read(&image.tree, work_directory)?;
         let copy = Self {
             postgres,

@@ -16,6 +16,8 @@ const UNPARK: &str = include_str!("sql/unpark.sql");
 const ADOPT_DATABASE: &str = include_str!("sql/adopt_database.sql");
 const SANITIZE: &str = include_str!("sql/sanitize.sql");
 const GRANT_OWNERS: &str = include_str!("sql/grant_owners.sql");
+const INHERIT_RULES: &str = include_str!("sql/inherit_rules.sql");
+const JOIN_OWNERS: &str = include_str!("sql/join_owners.sql");
 const EXAMINE: &str = include_str!("sql/examine.sql");
 /// This must follow the last statement that gives a catalog a new file.
 pub const REFUSE_INIT_FORKS: &str = include_str!("sql/init_forks.sql");
@@ -135,12 +137,23 @@ impl Sanitizer {
         access: &impl SuperuserAccess,
         heir: Option<&str>,
     ) -> Result<Vec<Change>> {
+        let [inherit, join, grant] =
+            heir.map_or([""; 3], |_| [INHERIT_RULES, JOIN_OWNERS, super::FORMER_SUPERUSERS]);
         let heir = format!("SET silt.heir = '{}';\n", hex::encode(heir.unwrap_or_default()));
         let begin_report = &self.begin_report.clone();
         let sanitize = |genuine: &str| {
             let judge = [begin_report, TRAITS, genuine, VOUCHED];
             // The checkpoint gives each prepared transaction its file.
-            let change = [&heir, ADOPT_DATABASE, SANITIZE, GRANT_OWNERS, "CHECKPOINT;\n"];
+            let change = [
+                &heir,
+                ADOPT_DATABASE,
+                inherit,
+                SANITIZE,
+                GRANT_OWNERS,
+                join,
+                grant,
+                "CHECKPOINT;\n",
+            ];
             [&judge[..], &change, &[EXAMINE, REFUSE_INIT_FORKS]].concat().join("\n")
         };
         let list = || access.rows(TEMPLATE_DATABASE.as_bytes(), "", DATABASES);

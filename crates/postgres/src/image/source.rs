@@ -10,7 +10,7 @@ use std::str::FromStr;
 use percent_encoding::percent_decode_str;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
-use silt_base::{Context, Error, PostgresVersion, Result};
+use silt_base::{Context, Error, Lsn, PostgresVersion, Result};
 
 use super::confinement::{self, Reach};
 use super::copy::{Listing, PID_FILE, copy_data};
@@ -25,6 +25,18 @@ const TABLESPACES_QUERY: &str = "SELECT oid, pg_tablespace_location(oid) FROM pg
 /// A server that was restored or promoted is on another timeline, and may lack what was copied.
 const IDENTITY_QUERY: &str = "SELECT system_identifier, timeline_id, current_database()
     FROM pg_control_system(), pg_control_checkpoint()";
+/// A record that is still being applied may have reached the files already.
+const APPLIED_QUERY: &str = "SELECT greatest(pg_last_wal_replay_lsn(), min_recovery_end_lsn)
+    FROM pg_control_recovery() WHERE pg_is_in_recovery()";
+
+/// What only a running server can say of its copy.
+#[derive(Debug, Default)]
+pub struct Copied {
+    /// The database that a connection to it lands in.
+    pub landed: Option<String>,
+    /// How far a standby had applied its WAL. Its backup also has the WAL that it holds back.
+    pub applied: Option<Lsn>,
+}
 
 /// Hears how many bytes have been copied, and of how many.
 pub type Progress<'a> = &'a mut dyn FnMut(u64, u64);
@@ -89,21 +101,20 @@ impl Source {
         }
     }
 
-    /// Returns the database that a connection to the source lands in, if it is a server.
     pub(super) fn copy(
         &self,
         staging: &StagingDirectory,
         placeholders: &mut Placeholders,
         progress: Progress,
-    ) -> Result<Option<String>> {
+    ) -> Result<Copied> {
         match self {
             Self::Server(connection) => {
-                Server { connection, binaries: &staging.binaries }.copy(staging, progress).map(Some)
+                Server { connection, binaries: &staging.binaries }.copy(staging, progress)
             }
             Self::Directory(directory) => {
                 copy_directory(directory, staging, placeholders, progress)
                     .context(directory.display())
-                    .map(|()| None)
+                    .map(|()| Copied::default())
             }
         }
     }
@@ -159,7 +170,7 @@ struct Server<'a> {
 }
 
 impl Server<'_> {
-    fn copy(&self, staging: &StagingDirectory, progress: Progress) -> Result<String> {
+    fn copy(&self, staging: &StagingDirectory, progress: Progress) -> Result<Copied> {
         let (data, tablespaces) = (staging.data(), self.ask(TABLESPACES_QUERY)?);
         // The source chooses what it answers, and an OID becomes part of a path here.
         let is_oid = |(id, _): &(&str, &str)| id.parse::<u32>().is_ok();
@@ -190,7 +201,11 @@ impl Server<'_> {
             fs::remove_file(link)?;
             fs::rename(data.with_file_name(id), link)?;
         }
-        self.ask("SELECT current_database()")
+        let applied = Some(self.ask(APPLIED_QUERY)?).filter(|it| !it.is_empty());
+        Ok(Copied {
+            landed: Some(self.ask("SELECT current_database()")?),
+            applied: applied.map(|it| it.parse()).transpose()?,
+        })
     }
 
     fn ask(&self, query: &str) -> Result<String> {

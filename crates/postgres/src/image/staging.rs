@@ -8,7 +8,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use silt_base::{Context, Error, PostgresVersion, Result};
+use silt_base::{Context, Error, Lsn, PostgresVersion, Result};
 use tempfile::TempDir;
 
 use super::confinement::{self, Reach};
@@ -27,6 +27,7 @@ const SETTLE: &str = "VACUUM (FREEZE, ANALYZE);\n\n";
 
 /// The database from which the others are found.
 pub const TEMPLATE_DATABASE: &str = "template1";
+const TARGET_NOT_REACHED: &str = "recovery ended before configured recovery target was reached";
 const PROMPT: &str = "backend> ";
 pub const STANDBY_SIGNAL: &str = "standby.signal";
 pub const RECOVERY_SIGNAL: &str = "recovery.signal";
@@ -129,19 +130,34 @@ impl StagingDirectory {
         Ok(file)
     }
 
-    /// Replays all the WAL of a standby's copy, onto the latest timeline that it has.
+    /// Replays the WAL of a standby's copy, up to `end` if given, onto the latest timeline that it has.
     ///
     /// Crash recovery would stay on the control file's timeline, and single-user mode has no standby
     /// mode. So this is archive recovery from an empty archive, which falls back on `pg_wal`.
-    pub fn promote(&self) -> Result<()> {
+    pub fn promote(&self, end: Option<Lsn>) -> Result<()> {
         let signal = self.data().join(RECOVERY_SIGNAL);
         fs::File::create_new(&signal)?;
         self.binaries.account().take(&signal)?;
-        self.run("postgres", |postgres| {
-            postgres.args(["--single", "-c", "restore_command=exit 1", "-c", "hot_standby=off"]);
-            postgres.arg("-D").arg(self.data()).arg(TEMPLATE_DATABASE)
-        })
-        .map(drop)
+        let recover = |target: &str| {
+            self.run("postgres", |postgres| {
+                postgres.args([
+                    "--single",
+                    "-c",
+                    "restore_command=exit 1",
+                    "-c",
+                    "hot_standby=off",
+                ]);
+                postgres.args(["-c", "lc_messages=C", "-c", "recovery_target_action=promote"]);
+                postgres.args(["-c", "recovery_target_inclusive=off", "-c"]);
+                postgres.arg(format!("recovery_target_lsn={target}"));
+                postgres.arg("-D").arg(self.data()).arg(TEMPLATE_DATABASE)
+            })
+        };
+        match recover(&end.map(|it| it.to_string()).unwrap_or_default()) {
+            // All of its WAL lies before `end`.
+            Err(error) if error.to_string().contains(TARGET_NOT_REACHED) => recover("").map(drop),
+            outcome => outcome.map(drop),
+        }
     }
 
     /// Runs commands, each ended by a semicolon and an empty line, as the first superuser.

@@ -43,12 +43,23 @@ impl Tree {
         if let Some(original) = self.originals.open(path)? {
             return Ok(Some(original));
         }
-        let Some(file) = self.walk(path)? else { return Ok(None) };
+        self.walk(path)?.map(|file| self.judge(file, path)).transpose()
+    }
+
+    /// One of the copy's own files, that is not in the top directory.
+    pub fn writable_file(&self, path: &str) -> Result<File> {
+        let (directory, name) = path.rsplit_once('/').expect("it is in a subdirectory");
+        let directory = self.walk(directory)?.ok_or_else(|| missing(path))?;
+        let file = openat(directory, name, FLAGS | OFlags::RDWR, Mode::empty());
+        self.judge(file.map_err(std::io::Error::from).context(path)?.into(), path)
+    }
+
+    fn judge(&self, file: File, path: &str) -> Result<File> {
         let metadata = file.metadata()?;
         if !metadata.is_file() || metadata.uid() != self.owner {
             return Err(Error::invalid(format_args!("{path} is no file that Postgres made")));
         }
-        Ok(Some(file))
+        Ok(file)
     }
 
     pub fn read(&self, path: &str) -> Result<Vec<u8>> {

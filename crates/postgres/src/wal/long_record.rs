@@ -245,7 +245,7 @@ mod tests {
                 let frame = framed.map_err(|flaw| flaw.error).unwrap().unwrap();
                 let effect = Effect::decode(&Record::decode(V18, frame.record).unwrap()).unwrap();
                 if let Effect::Transactions(TransactionEffect::End(ending)) = effect {
-                    assert!(run.must_wait && ending.origin_time == ending.xid.into());
+                    assert!(run.must_wait && ending.origin_time == i64::from(ending.xid));
                     xids.extend(ending.xids());
                 }
                 stored = frame.boundary;

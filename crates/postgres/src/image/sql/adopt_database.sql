@@ -1,6 +1,7 @@
 -- Passes on what superusers own in one database: the first superuser's to its heir, and the
 -- others' to `app`. Functions in untrusted languages stay with superusers, and so do the members of
--- extensions, except for tables and views: those run code as their owner.
+-- extensions, except for tables and views: those run code as their owner. Row security applies
+-- to `app`, so an import gives the views and `SECURITY DEFINER` functions to a role of their own instead.
 DO $$
 DECLARE
     first_heir name :=
@@ -30,7 +31,11 @@ BEGIN
                 WHERE datname = current_database() AND NOT datistemplate
         )
         SELECT replace(type, 'statistics object', 'statistics') AS type, identity, id,
-            CASE WHEN owner = 10 AND is_import THEN first_heir ELSE 'app' END AS heir
+            CASE WHEN NOT is_import THEN 'app'
+                WHEN owner = 10 AND first_heir <> 'app' THEN first_heir
+                WHEN type IN ('view', 'materialized view')
+                    OR (catalog, id) IN (SELECT tableoid, oid FROM pg_proc WHERE prosecdef) THEN 'silt_definer'
+                ELSE 'app' END AS heir
         FROM owned, pg_identify_object(catalog, id, 0)
         WHERE owner IN (SELECT oid FROM pg_authid WHERE rolsuper)
             -- Lower numbers are built in. A source may have its data in the database `postgres`.
@@ -42,6 +47,9 @@ BEGIN
                     SELECT FROM pg_depend
                     WHERE (classid, objid, objsubid) = (catalog, id, 0) AND deptype IN ('e', 'i')))
     LOOP
+        IF object.heir = 'silt_definer' AND to_regrole('silt_definer') IS NULL THEN
+            CREATE ROLE silt_definer BYPASSRLS;
+        END IF;
         BEGIN
             SET LOCAL exit_on_error = off;
             EXECUTE format('ALTER %s %s OWNER TO %I', object.type, object.identity, object.heir);

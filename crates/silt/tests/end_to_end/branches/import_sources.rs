@@ -7,8 +7,8 @@ use silt_postgres::Stock;
 use silt_testkit::{Cluster, Session, run, until};
 use tokio::process::Command;
 
-const ORDERS: &str = "CREATE TABLE orders AS SELECT generate_series(1, 1000) id";
-const COUNT: &str = "SELECT count(*) FROM orders";
+pub const ORDERS: &str = "CREATE TABLE orders AS SELECT generate_series(1, 1000) id";
+pub const COUNT: &str = "SELECT count(*) FROM orders";
 
 pub async fn start(mut stock: Stock) -> (Stock, Session) {
     stock.start(&["fsync=off"]).unwrap();
@@ -30,13 +30,13 @@ async fn back_up(source: &Stock, target: &Stock, option: &str) {
         .success();
 }
 
-async fn standby_of(source: &Stock) -> (Stock, Session) {
+pub async fn standby_of(source: &Stock) -> (Stock, Session) {
     let standby = Stock::new().unwrap();
     back_up(source, &standby, "--write-recovery-conf").await;
     start(standby).await
 }
 
-fn import(source: &Stock) -> String {
+pub fn import(source: &Stock) -> String {
     format!("tenant import shop --from {}", source.data().display())
 }
 

@@ -2,6 +2,7 @@
 
 mod asynchronous_commits;
 mod forks;
+mod import_answers;
 mod import_export;
 mod import_sources;
 mod resumed_imports;

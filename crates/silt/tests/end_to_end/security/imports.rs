@@ -66,7 +66,8 @@ async fn assert_harmless(app: &Session) {
         "SELECT FROM pg_user_mapping WHERE umoptions::text ~ 'password'",
         "SELECT FROM pg_statistic AS row WHERE row::text ~ 'HUSH|SCRAM'",
         "SELECT FROM pg_attribute WHERE attacl::text ~ 'etl'",
-        "SELECT FROM pg_default_acl WHERE defaclacl::text ~ 'etl'",
+        "SELECT FROM pg_default_acl JOIN pg_roles ON pg_roles.oid = defaclrole
+         WHERE defaclacl::text ~ 'etl' AND rolsuper",
         "TABLE pg_event_trigger",
         "SELECT FROM pg_cast WHERE castfunc = 'spell'::regproc",
         "TABLE pg_parameter_acl",

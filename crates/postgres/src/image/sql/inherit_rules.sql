@@ -1,0 +1,38 @@
+-- The default privileges and the policies of the first superuser go with its name, to its heir.
+DO $$
+DECLARE
+    heir oid := (SELECT oid FROM pg_authid WHERE rolname <> 'app'
+        AND textsend(rolname::text) = decode(current_setting('silt.heir'), 'hex'));
+    defaults record;
+    item record;
+BEGIN
+    IF heir IS NULL THEN RETURN; END IF;
+    FOR defaults IN
+        SELECT format('ALTER DEFAULT PRIVILEGES FOR ROLE %s%s', role::regrole,
+                ' IN SCHEMA ' || nullif(defaclnamespace, 0)::regnamespace) AS command,
+            kind, role, old, new
+        FROM pg_default_acl
+        JOIN (VALUES ('r', 'r', 'TABLES'), ('S', 's', 'SEQUENCES'), ('f', 'f', 'FUNCTIONS'), ('T', 'T', 'TYPES'),
+            ('n', 'n', 'SCHEMAS'), ('L', 'L', 'LARGE OBJECTS')) AS kinds (stored, letter, kind)
+            ON stored = defaclobjtype::text,
+        -- Those of a schema add to the others, and so begin empty.
+        LATERAL (SELECT CASE WHEN defaclnamespace = 0 THEN acldefault(letter::"char", 10) END) AS built (plain),
+        LATERAL (VALUES (heir, plain, defaclacl), (10, defaclacl, plain)) AS changes (role, old, new)
+        WHERE defaclrole = 10
+    LOOP
+        FOR item IN
+            SELECT 1 AS turn, '%s REVOKE %s ON %s FROM %s' AS form, * FROM aclexplode(CASE WHEN cardinality(defaults.old) > 0 THEN defaults.old END)
+            UNION ALL SELECT 2, '%s GRANT %s ON %s TO %s' || CASE WHEN is_grantable THEN ' WITH GRANT OPTION' ELSE '' END, *
+            FROM aclexplode(CASE WHEN cardinality(defaults.new) > 0 THEN defaults.new END) ORDER BY turn
+        LOOP
+            EXECUTE format(item.form, defaults.command, item.privilege_type, defaults.kind, CASE item.grantee
+                WHEN 0 THEN 'PUBLIC' WHEN 10 THEN defaults.role::regrole::text ELSE item.grantee::regrole::text END);
+        END LOOP;
+    END LOOP;
+    FOR item IN SELECT polname, polrelid, polroles FROM pg_policy WHERE 10::oid = ANY (polroles) LOOP
+        EXECUTE format('ALTER POLICY %I ON %s TO %s', item.polname, item.polrelid::regclass,
+            array_to_string(array_replace(item.polroles, 10::oid, heir)::regrole[], ', '));
+        -- One transaction could not lock them all.
+        COMMIT;
+    END LOOP;
+END $$;

@@ -1,0 +1,23 @@
+-- Lets the roles that took over from superusers act as every ordinary owner, and names them for
+-- `former_superusers.sql`. `app` is their member, so they can join neither it nor its members.
+DO $$
+DECLARE
+    heirs name[] := ARRAY(SELECT rolname FROM pg_authid
+        WHERE NOT rolsuper AND rolname <> 'app' AND (rolname = 'silt_definer'
+            OR textsend(rolname::text) = decode(current_setting('silt.heir'), 'hex'))
+        ORDER BY rolname <> 'silt_definer');
+    heir name;
+    owner name;
+BEGIN
+    FOREACH heir IN ARRAY heirs LOOP
+        FOR owner IN
+            SELECT rolname FROM pg_authid
+            WHERE oid IN (SELECT refobjid FROM pg_shdepend WHERE deptype = 'o')
+                AND NOT rolsuper AND rolname <> 'pg_database_owner' AND NOT pg_has_role(heir, oid, 'usage')
+                AND NOT pg_has_role(oid, 'app', 'member') AND NOT pg_has_role(oid, heir, 'member')
+        LOOP
+            EXECUTE format('GRANT %I TO %I', owner, heir);
+        END LOOP;
+    END LOOP;
+    PERFORM set_config('silt.former_superusers', heirs::text, false);
+END $$;

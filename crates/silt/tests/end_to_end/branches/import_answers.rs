@@ -1,0 +1,126 @@
+//! An import answers as its source does.
+
+use std::fs;
+
+use silt_testkit::{Cluster, Session, until};
+
+use super::import_sources::{COUNT, ORDERS, import, primary, standby_of};
+
+async fn catch_up(primary: &Session, standby: &Session, step: &str) {
+    let end = primary.value("SELECT pg_current_wal_flush_lsn()").await;
+    let has_all = format!("SELECT coalesce(pg_last_wal_{step}_lsn() >= '{end}', false)");
+    until("the standby has all", async || standby.value(&has_all).await == "t").await;
+}
+
+#[tokio::test]
+async fn a_running_standby_arrives_with_what_it_has_applied_and_no_more() {
+    let (cluster, (source, session)) = tokio::join!(Cluster::start(), primary(1));
+    let (standby, reader) = standby_of(&source).await;
+    let url = format!("postgresql:///postgres?user=postgres&host={}", standby.root().display());
+    session.execute(ORDERS).await;
+    catch_up(&session, &reader, "replay").await;
+    cluster.silt(&format!("tenant import level --from {url}")).await;
+    assert_eq!(cluster.connect("level/main").await.number(COUNT).await, 1000);
+
+    reader.execute("SELECT pg_wal_replay_pause()").await;
+    let state = "SELECT pg_get_wal_replay_pause_state()";
+    until("it has paused", async || reader.value(state).await == "paused").await;
+    session.execute("DELETE FROM orders").await;
+    catch_up(&session, &reader, "receive").await;
+    cluster.silt(&format!("tenant import behind --from {url}")).await;
+    assert_eq!(cluster.connect("behind/main").await.number(COUNT).await, 1000);
+}
+
+#[tokio::test]
+async fn a_standbys_copy_of_a_template_repeats_no_id_and_misses_no_row() {
+    let fill = |rows| {
+        format!("INSERT INTO events (note) SELECT repeat('x', 100) FROM generate_series(1, {rows})")
+    };
+    let (cluster, (source, session)) = tokio::join!(Cluster::start(), primary(1));
+    let (mut standby, reader) = standby_of(&source).await;
+    session.execute("CREATE TABLE events (id serial, note text) WITH (fillfactor = 10, autovacuum_enabled = off)").await;
+    session.execute(&fill(500)).await;
+    session.execute("CREATE INDEX ids ON events USING brin (id) WITH (pages_per_range = 1)").await;
+    session.execute("CREATE DATABASE shop TEMPLATE postgres").await;
+    let url = format!("postgresql:///shop?user=postgres&host={}", source.root().display());
+    Session::connect(&url).await.execute(&fill(10)).await;
+    catch_up(&session, &reader, "replay").await;
+    standby.stop().unwrap();
+
+    cluster.silt(&format!("{} --database shop", import(&standby))).await;
+    let app = cluster.connect("shop/main").await;
+    let is_new = app.number("SELECT nextval('events_id_seq')").await > 510;
+    app.execute(&format!("UPDATE events SET id = -id; {}", fill(9000))).await;
+    app.execute("SELECT brin_summarize_range('ids', 1500); SET enable_seqscan = off").await;
+    let found = app.number("SELECT count(*) FROM events WHERE id < 0").await;
+    assert_eq!((is_new, found), (true, 510));
+}
+
+#[tokio::test]
+async fn only_the_stale_bits_of_a_visibility_map_are_cleared() {
+    let (cluster, (mut source, session)) = tokio::join!(Cluster::start(), primary(1));
+    session.execute(&format!("{ORDERS}; CREATE INDEX ON orders (id)")).await;
+    session.execute("ALTER TABLE orders SET (autovacuum_enabled = off)").await;
+    session.execute("VACUUM orders").await;
+    session.execute("CHECKPOINT").await;
+    let map = session.value("SELECT pg_relation_filepath('orders') || '_vm'").await;
+    let stale = fs::read(source.data().join(&map)).unwrap();
+    session.execute("DELETE FROM orders WHERE id IN (1, 1000)").await;
+    source.stop().unwrap();
+    fs::write(source.data().join(&map), stale).unwrap();
+
+    cluster.silt(&import(&source)).await;
+    let admin = cluster.connect("shop/main --admin").await;
+    admin.execute("SET enable_seqscan = off; SET enable_bitmapscan = off").await;
+    assert_eq!(admin.number(&format!("{COUNT} WHERE id > 0")).await, 998);
+    admin.execute("CREATE EXTENSION pg_visibility").await;
+    assert_eq!(
+        admin.number("SELECT all_visible FROM pg_visibility_map_summary('orders')").await,
+        3
+    );
+}
+
+#[tokio::test]
+async fn what_superusers_made_answers_as_it_did() {
+    const SCHEMA: &str = "
+        CREATE ROLE shop; CREATE ROLE app; CREATE ROLE web; CREATE ROLE second SUPERUSER;
+        CREATE SCHEMA own AUTHORIZATION shop CREATE TABLE notes (n int);
+        CREATE SCHEMA apps AUTHORIZATION app CREATE TABLE notes (n int);
+        INSERT INTO own.notes VALUES (1), (2); INSERT INTO apps.notes VALUES (4);
+        ALTER TABLE own.notes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        ALTER TABLE apps.notes ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY few ON own.notes TO postgres, web USING (n = 1);
+        ALTER ROLE postgres SET timezone = 'Asia/Tokyo';
+        ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO web WITH GRANT OPTION;
+        ALTER DEFAULT PRIVILEGES REVOKE ALL ON TYPES FROM PUBLIC, postgres;
+        ALTER DEFAULT PRIVILEGES REVOKE ALL ON FUNCTIONS FROM PUBLIC;
+        ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT ALL ON FUNCTIONS TO web;
+        CREATE VIEW every AS TABLE own.notes UNION TABLE apps.notes;
+        CREATE FUNCTION note() RETURNS int SECURITY DEFINER LANGUAGE sql
+            AS 'INSERT INTO own.notes VALUES (8) RETURNING n';
+        CREATE VIEW seconds AS TABLE own.notes UNION ALL TABLE every;
+        ALTER VIEW seconds OWNER TO second";
+    const QUESTIONS: [&str; 7] = [
+        "SELECT note()",
+        "SELECT sum(n) FROM every",
+        "SELECT sum(n) FROM seconds",
+        "TABLE later",
+        "SELECT roles FROM pg_policies",
+        "SELECT rolconfig FROM pg_roles WHERE rolname = 'postgres'",
+        "SELECT defaclrole::regrole || ' ' || cardinality(defaclacl) FROM pg_default_acl ORDER BY 1",
+    ];
+    let answers = async |session: &Session| {
+        session.execute("SET ROLE postgres; CREATE TABLE later AS SELECT 1; SET ROLE web").await;
+        let mut answers = Vec::new();
+        for question in QUESTIONS {
+            answers.push(session.rows(question).await);
+        }
+        answers
+    };
+    let (cluster, (source, session)) = tokio::join!(Cluster::start(), primary(1));
+    session.execute(SCHEMA).await;
+    let url = format!("postgresql:///postgres?user=postgres&host={}", source.root().display());
+    cluster.silt(&format!("tenant import shop --from {url}")).await;
+    assert_eq!(answers(&cluster.connect("shop/main --admin").await).await, answers(&session).await);
+    cluster.connect("shop/main").await.execute("DROP VIEW seconds, every").await;
+}
