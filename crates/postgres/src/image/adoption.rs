@@ -18,6 +18,7 @@ use crate::directory::control::ControlFile;
 use crate::directory::path::PREPARED;
 
 const ADOPT_CLUSTER: &str = include_str!("sql/adopt_cluster.sql");
+const TRY_COLLATIONS: &str = include_str!("sql/try_collations.sql");
 const ADVANCE_SEQUENCES: &str = include_str!("sql/advance_sequences.sql");
 
 /// The database that clients expect to find.
@@ -180,7 +181,7 @@ fn make_startable(staging: &StagingDirectory, applied: Option<Lsn>) -> Result<Co
     Ok(file)
 }
 
-/// Fails if some are not there.
+/// Fails if some are not there, or need a locale that is not.
 fn count_tables(staging: &StagingDirectory, database: &str) -> Result<u64> {
     let missing = staging.query(database, MISSING_FILES)?;
     if !missing.is_empty() {
@@ -189,5 +190,6 @@ fn count_tables(staging: &StagingDirectory, database: &str) -> Result<u64> {
             missing.join(", ")
         )));
     }
-    staging.query(database, TABLE_COUNT)?.concat().parse().map_err(Error::internal)
+    let count = staging.rows(database.as_bytes(), TRY_COLLATIONS, TABLE_COUNT)?.concat();
+    String::from_utf8_lossy(&count).parse().map_err(Error::internal)
 }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::str::FromStr;
@@ -156,12 +157,23 @@ fn stopped_control(directory: &Path) -> Result<Vec<u8>> {
     let pid = lock.lines().next().and_then(|line| line.trim_start_matches('-').parse().ok());
     if let Some(pid) = pid.and_then(Pid::from_raw)
         && test_kill_process(pid) != Err(Errno::SRCH)
+        && may_serve(pid, directory)
     {
         return Err(Error::conflict(format_args!(
             "Postgres is running there, as process {pid}: stop it, or import from its URL"
         )));
     }
     fs::read(directory.join(CONTROL_FILE)).context(CONTROL_FILE)
+}
+
+/// The number of a server that ran in a container, or before a reboot, may be any process's here.
+fn may_serve(pid: Pid, directory: &Path) -> bool {
+    match (fs::metadata(format!("/proc/{pid}/cwd")), fs::metadata(directory)) {
+        (Ok(its), Ok(ours)) => (its.dev(), its.ino()) == (ours.dev(), ours.ino()),
+        // Of another user's process, at most the name shows.
+        _ => fs::read_to_string(format!("/proc/{pid}/comm"))
+            .map_or(true, |name| ["postgres", "postmaster"].contains(&name.trim_end())),
+    }
 }
 
 struct Server<'a> {

@@ -112,11 +112,14 @@ impl StagingDirectory {
         let wal_megabytes = (2 * (file.wal_segment_bytes >> 20)).max(WAL_MEGABYTES_MIN);
         let pinned = settings::pinned(self.binaries.version());
         let pinned = String::from_iter(pinned.map(|(name, value)| format!("{name} = '{value}'\n")));
+        // A source's WAL can name every replication origin that there can be.
+        let origins = if self.is_hostile { u16::MAX.into() } else { settings::ORIGINS_MIN };
+        let origin_slots = settings::origin_slots(self.binaries.version());
         let configuration = format!(
             "{pinned}max_prepared_transactions = {prepared_transactions}\n\
              track_commit_timestamp = {tracks_commit_times}\n\
              min_wal_size = {wal_megabytes}\nmax_wal_size = {wal_megabytes}\n\
-             dynamic_shared_memory_type = mmap\n\
+             {origin_slots} = {origins}\ndynamic_shared_memory_type = mmap\n\
              allow_in_place_tablespaces = on\nexit_on_error = on\nlog_checkpoints = off\n\
              log_line_prefix = ''\nlog_min_error_statement = panic\nlog_min_messages = error\n"
         );

@@ -30,7 +30,9 @@ BEGIN
             UNION ALL SELECT tableoid, oid, datdba FROM pg_database
                 WHERE datname = current_database() AND NOT datistemplate
         )
-        SELECT replace(type, 'statistics object', 'statistics') AS type, identity, id,
+        -- `ALTER AGGREGATE` would want `*` for no arguments.
+        SELECT CASE type WHEN 'statistics object' THEN 'statistics' WHEN 'aggregate' THEN 'routine'
+                ELSE type END AS type, identity, id,
             CASE WHEN NOT is_import THEN 'app'
                 WHEN owner = 10 AND first_heir <> 'app' THEN first_heir
                 WHEN type IN ('view', 'materialized view')

@@ -8,6 +8,7 @@ DECLARE
         ORDER BY rolname <> 'silt_definer');
     heir name;
     owner name;
+    space name;
 BEGIN
     FOREACH heir IN ARRAY heirs LOOP
         FOR owner IN
@@ -18,6 +19,13 @@ BEGIN
         LOOP
             EXECUTE format('GRANT %I TO %I', owner, heir);
         END LOOP;
+    END LOOP;
+    -- Tablespaces stay with superusers.
+    FOR space, heir IN
+        SELECT spcname, role FROM pg_tablespace, unnest(array_append(heirs, 'app')) AS role
+        WHERE oid >= 16384 AND spcowner IN (SELECT oid FROM pg_authid WHERE rolsuper)
+    LOOP
+        EXECUTE format('GRANT CREATE ON TABLESPACE %I TO %I', space, heir);
     END LOOP;
     PERFORM set_config('silt.former_superusers', heirs::text, false);
 END $$;

@@ -197,3 +197,78 @@ async fn an_export_has_the_defaults_on_which_answers_depend() {
     let url = format!("postgresql:///app?user=admin&host={}", plain.root().display());
     assert_eq!(Session::connect(&url).await.value(ANSWERS).await, expected);
 }
+
+#[tokio::test]
+async fn a_source_with_eleven_replication_origins_is_imported() {
+    let (cluster, (mut source, session)) = tokio::join!(Cluster::start(), primary(1));
+    let slots =
+        "SELECT min(name) FROM pg_settings WHERE name ~ '^max.*replication_(slots|origins)'";
+    session.execute(&format!("ALTER SYSTEM SET {} = 20", session.value(slots).await)).await;
+    source.stop().unwrap();
+    let (mut source, session) = start(source).await;
+    for call in ["create(n::text)", "advance(n::text, '0/1')"] {
+        session
+            .execute(&format!("SELECT pg_replication_origin_{call} FROM generate_series(1, 11) n"))
+            .await;
+    }
+    session.execute(ORDERS).await;
+    source.crash();
+    cluster.silt(&import(&source)).await;
+    assert_eq!(cluster.connect("shop/main").await.number(COUNT).await, 1000);
+}
+
+#[tokio::test]
+async fn the_directory_of_a_crashed_container_is_imported() {
+    let (cluster, (mut source, session)) = tokio::join!(Cluster::start(), primary(1));
+    session.execute(ORDERS).await;
+    source.crash();
+    let stranger = Command::new("sleep").arg("600").kill_on_drop(true).spawn().unwrap();
+    let lock = source.data().join("postmaster.pid");
+    fs::write(&lock, format!("{}\n", stranger.id().unwrap())).unwrap();
+    let outcome = cluster.try_silt(&import(&source)).await;
+    fs::remove_file(lock).unwrap();
+    outcome.success();
+    assert_eq!(cluster.connect("shop/main").await.number(COUNT).await, 1000);
+}
+
+#[tokio::test]
+async fn an_aggregate_without_arguments_is_imported() {
+    let (cluster, (mut source, session)) = tokio::join!(Cluster::start(), primary(1));
+    session
+        .execute("CREATE AGGREGATE tally(*) (sfunc = int8inc, stype = int8, initcond = 0)")
+        .await;
+    source.stop().unwrap();
+    cluster.silt(&import(&source)).await;
+    assert_eq!(cluster.connect("shop/main").await.number("SELECT tally(*)").await, 1);
+}
+
+#[tokio::test]
+async fn app_may_create_in_a_superusers_tablespace() {
+    let (cluster, (mut source, session)) = tokio::join!(Cluster::start(), primary(1));
+    session.execute("SET allow_in_place_tablespaces = on").await;
+    session.execute("CREATE TABLESPACE fast LOCATION ''").await;
+    source.stop().unwrap();
+    cluster.silt(&import(&source)).await;
+    let app = cluster.connect("shop/main").await;
+    app.execute(&format!("SET default_tablespace = fast; {ORDERS}")).await;
+    app.execute("SET ROLE postgres; CREATE TABLE more (); RESET ROLE").await;
+    assert_eq!(app.number("SELECT count(*) FROM pg_tables WHERE tablespace = 'fast'").await, 2);
+}
+
+#[tokio::test]
+async fn a_column_whose_locale_is_missing_is_refused() {
+    const SCHEMA: &str = "
+        CREATE COLLATION idle (locale = 'C.UTF-8'); CREATE COLLATION used (locale = 'C.UTF-8');
+        CREATE TABLE people (name text COLLATE used);
+        UPDATE pg_collation SET collcollate = 'xx_' || collname WHERE collname IN ('idle', 'used')";
+    let (cluster, (mut source, session)) = tokio::join!(Cluster::start(), primary(1));
+    session.execute(SCHEMA).await;
+    source.stop().unwrap();
+    let refusal = cluster.try_silt(&import(&source)).await.failure();
+    assert!(refusal.contains("xx_used"), "{refusal}");
+
+    let (mut source, session) = start(source).await;
+    session.execute("DROP TABLE people").await;
+    source.stop().unwrap();
+    cluster.silt(&import(&source)).await;
+}
