@@ -10,6 +10,7 @@ use silt_base::{Error, Key, Lsn, PostgresVersion, Result, planted};
 
 use super::locks;
 use super::tree::Tree;
+use super::unlogged::is_reset;
 use crate::directory::LOADED_DIRECTORIES_MAX;
 use crate::directory::control::ControlFile;
 use crate::directory::path::{self, FILE_BLOCKS, RelationPath};
@@ -268,7 +269,7 @@ impl<'a> Contents<'a> {
         let unlogged: HashSet<_> =
             files.iter().filter(|file| file.fork == Fork::Init).map(|file| file.relation).collect();
         for &relation in &unlogged {
-            if !self.is_reset(relation)? {
+            if !is_reset(self.tree, self.version, relation)? {
                 self.saved.insert(relation);
                 self.add(relation.epoch_key(), self.position.0.to_le_bytes().to_vec());
             }
@@ -292,26 +293,6 @@ impl<'a> Contents<'a> {
             self.add(key, blocks.to_le_bytes().to_vec());
         }
         Ok(())
-    }
-
-    /// Whether an unlogged relation is as a crash leaves it: a copy of its init fork.
-    fn is_reset(&self, relation: RelationFile) -> Result<bool> {
-        let path = |fork| path_of(RelationPath { relation, fork, segment: 0 }, self.version);
-        let Some(main) = self.tree.file_if_present(&path(Fork::Main))? else { return Ok(true) };
-        let init = self.tree.file(&path(Fork::Init))?;
-        let pages = count_pages(&init, &path(Fork::Init), FILE_BLOCKS)?;
-        if count_pages(&main, &path(Fork::Main), FILE_BLOCKS)? != pages {
-            return Ok(false);
-        }
-        let [mut first, mut now] = [[0; PAGE_BYTES]; 2];
-        for offset in (0..u64::from(pages)).map(|block| block * PAGE_BYTES as u64) {
-            init.read_exact_at(&mut first, offset)?;
-            main.read_exact_at(&mut now, offset)?;
-            if first != now {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 
     /// Postgres reads no segment after one that is missing or not full.
@@ -400,7 +381,7 @@ fn status_path(slru: Slru, segment: u32) -> String {
 }
 
 /// Like Postgres, this ignores the part of a page that a crash can leave at a file's end.
-fn count_pages(file: &File, path: &str, limit: u32) -> Result<u32> {
+pub fn count_pages(file: &File, path: &str, limit: u32) -> Result<u32> {
     let pages = file.metadata()?.len() / PAGE_BYTES as u64;
     u32::try_from(pages)
         .ok()

@@ -21,6 +21,7 @@ mod tablespaces;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod unlogged;
 mod visibility_maps;
 
 use std::collections::HashSet;
