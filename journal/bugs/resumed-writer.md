@@ -1,18 +1,57 @@
-# A resumed compute host went on in its old term
+# A resumed compute host went on in its old term (in part open)
 
 **Showed** on writing an assertion that a writer's saved LSN lies within its own WAL. A host that goes back to a snapshot of its
 memory breaks it: nobody has deposed its writer, and the acceptors hold more of its term than it remembers.
 
-**Cause.** An acceptor takes an append below its end for a repeat, and acknowledges it. The writer took their end as saved, so
-it could acknowledge commits whose bytes no acceptor had, and answer from a state that lacked earlier commits.
+**Cause.** Every rule of the log assumes that one term has one WAL. An acceptor takes an append below its end for a repeat, and acknowledges it. The writer
+took their end as saved, so it could acknowledge commits whose bytes no acceptor had, and answer from a state that lacked earlier commits.
 
-**Fix.** A writer stops once a status of its own term ends beyond its WAL. The first guess was to assert this, but a panic would
-end other tenants' computes for a fault of the machine.
+**First fix.** A writer stops once a status of its own term ends beyond its WAL. The first guess was to assert this, but a panic would
+end other tenants' computes for a fault of the machine. That left two cases. A model's review of the known bugs found the second, in the simulation.
 
-**What is left.** A writer that appends more than it forgot, before it hears any acceptor, is not noticed. Closing that needs a
-checksum of the preceding WAL in each append, or a new term after every broken connection. Neither was tried, and the
-[fault model](../../docs/fault-model.md#the-operators-duty) forbids resuming a machine.
+1. The writer appends more than it forgot, before it hears any acceptor.
+2. It appends less, and a laggard takes that. The writer stops as designed, but after the next election the laggard serves those bytes as committed.
 
-**Cost.** Three comparisons for each reply.
+**Second fix.** A restore breaks each connection that has carried anything since the snapshot, because TCP's sequence numbers go back, and heartbeats leave four times a second.
+So the writer [checks each new connection](../../crates/consensus/src/client/proposer/reconnections.rs). It fetches the unsaved WAL that the member had not acknowledged on the former one,
+and counts it only if it is its own. If it differs, the writer stops. And the member gets no unsaved WAL until it and a majority have answered since, with nothing else.
+A forgotten commit is on a majority, so one of those has it. No message or stored format changes, and the acceptors may run 0.2.
 
-**Test.** `a_resumed_writer_stops_when_acceptors_have_more_of_its_term`. No real machine was resumed.
+Three exceptions keep an ordinary writer going:
+
+- Saved WAL is sent at once, since a lone laggard may be the last place for it.
+- Suspect disks count towards that majority, since they may need the writer's WAL to become current.
+- WAL can be committed by a head, uploaded and trimmed while its writer is cut off. What follows it is compared instead. If nothing does, it must end where one of the writer's runs does.
+
+**Cost.** None on a connection that lasts. A commit that needs a newly connected member waits for one round, and for one more for each 4 MiB whose acknowledgement was lost.
+An acceptor that returns without a majority gets no unsaved WAL.
+
+**Tests.** `transcripts/resumed_writer.rs` has both cases. `simulation/reconnections.rs` has 10,000 seeds each of writers that forgot a commit, writers that forgot nothing, and storms with new connections.
+`sockets/reconnections.rs` has real acceptors. The planted bug `new-connection-is-trusted` takes the second fix out. **No real machine was resumed**, so that its connections break is reasoned and not seen.
+
+**Held.** A host with the fix ran on acceptors of 0.2 through 15 pauses and kills of one, two or all of them. No session ended, and all 13,337 commits were there after its compute was killed.
+The check of the promises passed a run of 16 kills, pauses and partitions.
+
+## What is left
+
+The [fault model](../../docs/fault-model.md#the-operators-duty) still forbids resuming a machine.
+
+| Unnoticed | Expected to fail |
+|---|---|
+| The connections outlive the restore, since nothing arrived on them after the snapshot, or the new bytes happen to line up with the old frames | `a_resumed_writer_that_writes_more_than_it_forgot_loses_no_commit` |
+| Only a laggard's does: it was cut off from the snapshot to the restore, and has not timed out | `a_resumed_writer_that_is_still_connected_to_a_laggard_loses_no_commit` |
+| Nothing was committed after the snapshot, but a minority took WAL, and a majority answers before it. It can win a later election | `a_resumed_writer_whose_forgotten_wal_only_an_absent_acceptor_has_loses_no_commit` |
+| All forgotten WAL is trimmed, and ends just where a new run does | no test |
+
+Confirmations of the term do not wait for the comparison either, so until it ends a writer that has appended more than it forgot can answer a read.
+
+None of these was built:
+
+| Option | Would close | Costs |
+|---|---|---|
+| A new term whenever most connections are new | the third row | an election after such an outage; a fence that names the old term would miss the writer |
+| Reserve each run on a majority before sending it | all | a second round with a flush in every commit, and a new record |
+| A running checksum of the WAL | all | new forms of appends, statuses, skips and announcements, of the journal and of the index, so a protocol and a cluster version |
+
+The checksum is the one left to try. One sum for each log's end is not enough: in the second case the laggard's log is the shorter, so its peer needs the sum at any run's end.
+And two members that differ cannot tell which of them the third agreed with, so they must wait for it.

@@ -197,6 +197,11 @@ impl Group {
         self.cuts.push((name(from), name(to)));
     }
 
+    /// The same for the client.
+    pub fn cut_client(&mut self, to: usize) {
+        self.cuts.push((self.client.name(), name(to)));
+    }
+
     pub fn heal(&mut self) {
         self.cuts.clear();
         self.share_addresses(None);

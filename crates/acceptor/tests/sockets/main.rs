@@ -10,5 +10,6 @@ mod hostile;
 mod minority;
 mod places;
 mod polls;
+mod reconnections;
 mod recovery;
 mod space;

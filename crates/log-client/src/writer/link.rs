@@ -188,6 +188,11 @@ impl Connection {
     async fn connect_and_listen(&self) -> Result<()> {
         let stream = self.log.dialer.dial(self.node, self.protocol).await?.stream;
         let (sender, mut replies): (_, Receiver<Reply>) = channel(stream);
+        if self.protocol == WRITER_PROTOCOL
+            && let Some(writer) = self.writer.get().and_then(Weak::upgrade)
+        {
+            writer.state.lock().proposer.note_new_connection(self.node);
+        }
         *self.outbox.lock() = Some(Outbox::new(sender.clone(), self.runtime.clone()));
         let has_missed_requests = self.writer.initialized();
         let Some(writer) = self.writer.wait().await.upgrade() else { return Ok(()) };

@@ -1,6 +1,8 @@
 //! The elected writer of a timeline.
 
+mod failures;
 mod polls;
+mod reconnections;
 mod stream;
 mod tail;
 
@@ -9,9 +11,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use silt_base::{Error, Lsn, Member, Membership, Result, Term};
+use silt_base::{Error, Lsn, Member, Membership, NodeName, Result, Term, planted};
 
+use self::failures::outrun;
 use self::polls::Polls;
+use self::reconnections::Reconnections;
 use self::stream::{Source, Stream};
 use self::tail::Tail;
 use super::Client;
@@ -19,8 +23,8 @@ use super::election::Election;
 use super::peers::{News, Peers};
 use crate::quorum::{self, quorum_value};
 use crate::{
-    Action, Backpressure, Intent, Outcome, RUN_BYTES_MAX, Reply, Request, RequestId, Status,
-    TermHistory, TimelineState, WRITER_SILENCE,
+    Action, Backpressure, Intent, Outcome, RUN_BYTES_MAX, Reply, Request, RequestId, TermHistory,
+    WRITER_SILENCE,
 };
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
@@ -45,6 +49,7 @@ pub struct Proposer {
     peers: Peers,
     source: Source,
     streams: BTreeMap<Member, Stream>,
+    reconnections: Reconnections,
     laggard_bytes: u64,
     patience: Duration,
     heartbeat_at: Duration,
@@ -79,6 +84,7 @@ impl Proposer {
             peers,
             source: Source { history, tail: Tail::new(end), saved: end },
             streams: BTreeMap::new(),
+            reconnections: Reconnections::default(),
             laggard_bytes: LAGGARD_BYTES,
             patience,
             heartbeat_at: now + HEARTBEAT,
@@ -168,6 +174,16 @@ impl Proposer {
         self.source.history.claim().is_some()
     }
 
+    /// Must be called before WAL can leave on a connection that was made after the election.
+    pub fn note_new_connection(&mut self, node: NodeName) {
+        for (&member, stream) in &mut self.streams {
+            if member.node == node && !planted::is_on("new-connection-is-trusted") {
+                self.reconnections.begin(member, stream.acknowledged(), self.peers.next_id());
+                stream.sends_only_saved = true;
+            }
+        }
+    }
+
     /// Asks every acceptor now. The answers are in once [`Self::confirmed`] reaches the result.
     pub fn probe(&mut self) -> RequestId {
         let first = self.peers.next_id();
@@ -217,36 +233,26 @@ impl Proposer {
     }
 
     fn open_streams(&mut self) {
-        let everyone = self.peers.everyone();
-        let open = |member| (member, Stream::open(member, &mut self.peers, &self.source));
-        self.streams = everyone.into_iter().map(open).collect();
-        self.probe();
-    }
-
-    fn obstacle(&self) -> Option<Error> {
-        // Our own new term can reach acceptors only through us, so a later one is a rival's.
-        let rival = self.peers.highest_adopted();
-        match self.peers.timeline_state() {
-            TimelineState::Deleted => Some(Error::not_found("the timeline has been deleted")),
-            TimelineState::Sealed => Some(Error::superseded("the timeline has been sealed")),
-            TimelineState::Open if rival > self.term() => Some(Error::superseded(format_args!(
-                "another writer has taken over, in term {rival}"
-            ))),
-            TimelineState::Open => {
-                self.peers.statuses().values().any(|it| self.is_outrun_by(it)).then(outrun)
+        let former = std::mem::take(&mut self.streams);
+        for member in self.peers.everyone() {
+            // A node's new disk is reached over the same connection as its former one.
+            if !former.contains_key(&member) && self.reconnections.has_node(member.node) {
+                self.reconnections.begin(member, self.source.saved, self.peers.next_id());
             }
+            let mut stream = Stream::open(member, &mut self.peers, &self.source);
+            stream.sends_only_saved = self.reconnections.contains(&member);
+            self.streams.insert(member, stream);
         }
-    }
-
-    /// Whether an acceptor has WAL of our term that we have not written. It would take whatever we
-    /// append there for a repeat, and acknowledge it.
-    fn is_outrun_by(&self, status: &Status) -> bool {
-        status.history.term() == self.term() && status.end > self.end()
+        self.reconnections.keep_members_of(self.peers.membership());
+        self.probe();
     }
 
     fn take_answer(&mut self, reply: &Reply, now: Duration) {
         if let Some(obstacle) = self.obstacle() {
             return self.stop(obstacle);
+        }
+        if self.reconnections.finds_other_wal(&mut self.peers, &self.source, reply, now) {
+            return self.stop(outrun());
         }
         if let Some(stream) = self.streams.get_mut(&reply.from) {
             let before = stream.acknowledged();
@@ -260,6 +266,12 @@ impl Proposer {
             }
         }
         self.advance_saved(now);
+        for member in self.reconnections.take_passed(&self.peers, &self.source) {
+            self.streams.entry(member).and_modify(|stream| {
+                stream.sends_only_saved = false;
+                stream.pump(&mut self.peers, &self.source);
+            });
+        }
         self.advance_confirmed();
         self.defend_term(reply, now);
     }
@@ -280,7 +292,8 @@ impl Proposer {
     }
 
     fn advance_saved(&mut self, now: Duration) {
-        let committed = quorum::committed_in(self.membership(), self.term(), self.peers.statuses());
+        let statuses = self.reconnections.matched(&self.peers, &self.source);
+        let committed = quorum::committed_in(self.membership(), self.term(), &statuses);
         if let Some(committed) = committed.filter(|&committed| committed > self.saved()) {
             (self.source.saved, self.progress_at) = (committed, now);
             self.announce_at.get_or_insert(self.announce_not_before.max(now + ANNOUNCE_DELAY));
@@ -321,39 +334,6 @@ impl Proposer {
             self.campaign_at.get_or_insert(now + RIVAL_GRACE);
         }
     }
-
-    /// A member that has not answered the round of heartbeats that is overdue counts as silent.
-    fn suspects(&self) -> String {
-        let mut statuses = self.peers.statuses().clone();
-        statuses.retain(|member, _| self.peers.answered(member) >= self.round.map(|round| round.0));
-        quorum::explain_suspects(self.membership(), &statuses)
-    }
-
-    fn exhaustion(&self, now: Duration) -> Option<Error> {
-        let stalled = self.saved() < self.end() && now >= self.progress_at + self.patience;
-        let unconfirmed = now >= self.lease_from + self.patience;
-        let (patience, saved) = (self.patience, self.saved());
-        // One full disk is enough to stall a majority that has no third member to turn to.
-        let is_full =
-            self.peers.statuses().values().any(|status| status.room == Backpressure::Full);
-        if stalled && !unconfirmed && is_full {
-            return Some(Error::busy(format_args!(
-                "the acceptors' disks are full until page servers or object storage catch up; \
-                 the last position known to be saved is {saved}"
-            )));
-        }
-        (stalled || unconfirmed).then(|| {
-            Error::unavailable(format_args!(
-                "no majority of acceptors for {patience:?}; \
-                 the last position known to be saved is {saved}{}",
-                self.suspects()
-            ))
-        })
-    }
-}
-
-fn outrun() -> Error {
-    Error::superseded("this writer's machine has gone back to a snapshot")
 }
 
 impl Client for Proposer {

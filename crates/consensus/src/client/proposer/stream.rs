@@ -31,6 +31,8 @@ pub(super) struct Stream {
     /// The saved position that the acceptor was last sent.
     announced: Lsn,
     is_full: bool,
+    /// While its new connection is [being checked](super::reconnections).
+    pub sends_only_saved: bool,
 }
 
 impl Stream {
@@ -43,6 +45,7 @@ impl Stream {
             acknowledged: source.tail.start(),
             announced: Lsn::ZERO,
             is_full: false,
+            sends_only_saved: false,
         };
         stream.send_history(peers, source);
         stream
@@ -86,11 +89,13 @@ impl Stream {
     }
 
     pub fn pump(&mut self, peers: &mut Peers, source: &Source) {
+        let end = if self.sends_only_saved { source.saved } else { source.tail.end() };
         for _ in 0..BURST {
             let has_room =
                 |sent: &Lsn| !self.is_full && sent.since(self.acknowledged) < WINDOW_BYTES;
-            let Some(sent) = self.sent.filter(has_room) else { return };
-            let Some(bytes) = source.tail.read(sent) else { return };
+            let Some(sent) = self.sent.filter(|sent| *sent < end && has_room(sent)) else { return };
+            let Some(mut bytes) = source.tail.read(sent) else { return };
+            bytes.truncate(end.since(sent) as usize);
             self.send_log(peers, source, sent, bytes);
         }
     }

@@ -41,6 +41,19 @@ impl Tail {
         while self.runs.pop_front_if(is_released).is_some() {}
     }
 
+    pub fn has_run_ending_at(&self, position: Lsn) -> bool {
+        self.runs.binary_search_by_key(&position, |(start, run)| *start + run.len() as u64).is_ok()
+    }
+
+    /// Whether the log from `position` on begins with `bytes`.
+    pub fn holds(&self, mut position: Lsn, mut bytes: &[u8]) -> bool {
+        while let Some(ours) = self.read(position) {
+            let Some(rest) = bytes.strip_prefix(&ours[..]) else { return ours.starts_with(bytes) };
+            (position, bytes) = (position + ours.len() as u64, rest);
+        }
+        bytes.is_empty()
+    }
+
     /// One message's worth of log from `position` to the end of a run, if any is here.
     pub fn read(&self, position: Lsn) -> Option<Bytes> {
         let index = self.runs.partition_point(|&(start, _)| start <= position).checked_sub(1)?;

@@ -12,6 +12,7 @@ mod old_catalog;
 mod old_disks;
 mod places;
 mod reads;
+mod reconnections;
 mod restores;
 mod storm;
 mod tickets;

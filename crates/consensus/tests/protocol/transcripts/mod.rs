@@ -19,6 +19,7 @@
 //! | `show` | prints each acceptor's state |
 
 mod resumed;
+mod resumed_writer;
 mod two_old_disks;
 
 use std::collections::BTreeMap;

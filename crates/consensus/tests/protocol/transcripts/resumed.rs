@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use silt_base::planted;
-use silt_consensus::{Action, Goal};
+use silt_consensus::Goal;
 
 use crate::member;
 use crate::world::World;
@@ -118,40 +118,4 @@ fn an_acceptor_whose_replies_take_over_two_seconds_counts() {
 fn only_the_comparison_of_uptimes_keeps_a_slow_acceptor_from_counting() {
     let ask = || ask_over_a_slow_link_without_the_third(Duration::from_millis(2500));
     planted::with("resumed-counts-until-greeted", ask);
-}
-
-/// The injected WAL is what the writer sent between its snapshot and the restore.
-#[test]
-fn a_resumed_writer_stops_when_acceptors_have_more_of_its_term() {
-    let mut world = World::new(0, SERVERS, 3);
-    let id = world.begin(Goal::Lead, WRITER, world.membership());
-    world.run_for(10 * MOMENT);
-    let proposer = &world.actors[id].writer.as_ref().unwrap().proposer;
-    let (term, start) = (proposer.term(), proposer.end());
-    for to in world.membership().members.clone() {
-        world.inject(to, Action::Append { term, start, bytes: "undone;".into(), commit: start });
-    }
-    world.run_for(RESTORE);
-    let proposer = &world.actors[id].writer.as_ref().unwrap().proposer;
-    assert!(proposer.failure().unwrap().to_string().contains("snapshot"));
-    assert_eq!(proposer.saved(), start);
-}
-
-/// A known issue: see the README.
-#[test]
-#[should_panic(expected = "committed log was overwritten")]
-fn a_resumed_writer_that_writes_more_than_it_forgot_loses_no_commit() {
-    let mut world = World::new(0, SERVERS, 3);
-    let id = world.begin(Goal::Lead, WRITER, world.membership());
-    world.run_for(10 * MOMENT);
-    let proposer = &world.actors[id].writer.as_ref().unwrap().proposer;
-    let (term, start) = (proposer.term(), proposer.end());
-    for to in world.membership().members.clone() {
-        world.inject(to, Action::Append { term, start, bytes: "undone;".into(), commit: start });
-    }
-    world.run_for(MOMENT);
-    world.append(id, "second;".into());
-    world.append(id, "third;".into());
-    // The world checks each commit that the writer acknowledges.
-    world.run_for(RESTORE);
 }

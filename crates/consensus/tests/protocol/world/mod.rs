@@ -5,6 +5,7 @@
 mod actor;
 mod claims;
 mod oracle;
+mod reconnections;
 mod recovery;
 pub mod server;
 
@@ -114,6 +115,8 @@ pub struct World {
     pub claims: Claims,
     /// Whether writers poll after each append.
     pub has_polls: bool,
+    /// Whether writers often connect anew after an append.
+    pub has_reconnections: bool,
     pub is_tracing: bool,
     events: BTreeMap<(Duration, u64), Box<Event>>,
     scheduled: u64,
@@ -148,6 +151,7 @@ impl World {
             skipped: Duration::ZERO,
             claims: Claims::Released(Term(0)),
             has_polls: false,
+            has_reconnections: false,
             is_tracing: false,
             events: BTreeMap::new(),
             scheduled: 0,
@@ -195,6 +199,7 @@ impl World {
                 writer.poll(self.oracle.past());
             }
             self.serve_client(id);
+            self.reconnect_at_random(id);
         }
     }
 
