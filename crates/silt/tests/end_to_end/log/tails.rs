@@ -209,6 +209,27 @@ async fn a_tail_whose_start_has_expired_is_kept_as_an_object_until_its_tenant_is
     until("it is deleted", async || !file.exists()).await;
 }
 
+/// A known issue: see the README.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the branch lacks its last commit")]
+async fn a_true_tail_that_cannot_be_checked_stays_on_its_branch() {
+    let cluster = shop_as_if("ingested-by-an-earlier-release").await;
+    assert_a_rescue_keeps_the_last_commit(strand(cluster, Tail::Overlapping).await).await;
+}
+
+/// A known issue: see the README.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the branch lacks its last commit")]
+async fn a_true_tail_whose_start_has_expired_stays_on_its_branch() {
+    assert_a_rescue_keeps_the_last_commit(strand_an_earlier_release().await).await;
+}
+
+async fn assert_a_rescue_keeps_the_last_commit(cluster: Cluster) {
+    cluster.silt("rescue shop/main --accept-loss").await;
+    let notes = notes(&cluster, "main").await;
+    assert!(notes.iter().any(|note| note == "last"), "the branch lacks its last commit");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_full_page_server_does_not_evict_the_last_copy() {
     let cluster = shop_on(Cluster::builder().setting("SILT_TIMELINES_MAX", 3)).await;

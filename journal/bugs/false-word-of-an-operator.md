@@ -1,0 +1,26 @@
+# Open: a false vouch or `--switched-off` loses commits
+
+Both commands ask the operator for a fact that no node in reach knows. What follows are arguments, and not tests.
+
+## A false vouch
+
+**Seen.** In `scripts/open-bugs/false_vouch_loses_commits.py`. Acceptors A and B save a commit that C misses. A comes back on an older copy of its disk, B stays away,
+and the operator vouches for A. The branch opens without the commit.
+
+**No fix.** In a second history, A's machine crashes at the moment of the copy, nothing is committed, and B's disk is lost. A, C and the catalog are the same in both.
+There the vouch is true, and must open the branch. To refuse it only leads the operator to a rescue, which ends at the same LSN. Once the branch has acknowledged
+other commits from there, no one history holds them all.
+
+## A false `--switched-off`
+
+**Seen.** The host and two acceptors are only cut off from the controller. The operator names them, and the old writer [goes on beside the new one](rescue-fences-nobody.md).
+
+**No fix stops that writer.** Its side sees just what it would if the controllers and the third acceptor were down, and there it must go on committing, for any length of time.
+A lease from the controller would stop it, but commits must not wait for a controller. The rescue's side sees just what it would if those machines were destroyed.
+
+## What is left to try
+
+Neither argument shows that the commits must be *thrown away*. They are on the disks that were away. When those return, [they are fenced](rescue-forgets-silent-members.md) or
+follow the new writer, and no branch gets what only they have. It could become a branch of its own, as a tail that a rescue cannot check does, for as long as the pages at its start are kept.
+After a rescue that looks feasible, since the old timeline's WAL is untouched. After a vouch, B would have to save its WAL before it adopts the new history. Neither was built.
+The branch itself would still lack the commits.
