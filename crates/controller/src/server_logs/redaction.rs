@@ -18,7 +18,7 @@ static SEVERITY: LazyLock<Regex> = LazyLock::new(|| pattern("^[A-Z]+:  "));
 static PASSWORD: LazyLock<Regex> = LazyLock::new(|| {
     pattern(
         r#"(?isx)
-          (password) (?: \s | /\*.*?\*/ | --[^\n]*\n )* (?: (?:e|n|u&|\\)?' | \$\D | % )
+          (password"?) (?: \s | /\*.*?\*/ | --[^\n]*\n )* (?: (?:e|n|u&|\\)?' | \$\D | % )
         | (password"?) \s* (?: =\s*(?:[^\s$]|\$\D) | :\s*\\?" )
         | (\b (?:create|alter) \s+ (?:role|user|group) \s+ [^\s;']+ [^;']*? \s pas+w[a-z]*) \b
         | (://[^\s/:]*:) [^\s@]* @"#,
@@ -112,6 +112,7 @@ mod tests {
             "alter user r with pasword hunter2",
             "alter role r password \"hunter2\"",
             "create user mapping for r server s options (user 'u', password -- it's\n\t E'hunter2')",
+            "create user mapping for r server s options (\"password\" 'hunter2')",
             "do $$ begin execute format('alter %s password %L', 'role r', 'hunter2'); end $$",
             "select dblink('host=h password = hunter2', 'select')",
             "select dblink('postgres://u:hunter2@h/d', 'select')",
