@@ -439,7 +439,7 @@ pub async fn record_rescue(
     let branch = branch.filter(|branch| branch.timeline == timeline.id && !branch.is_reserved());
     let branch = branch.ok_or_else(|| Error::conflict("that is not the timeline's branch"))?;
     if branch.change.is_none() {
-        record(transaction, branch.rewound(), Change::Rescue);
+        record(transaction, branch.rescued(), Change::Rescue);
     }
     Ok(())
 }

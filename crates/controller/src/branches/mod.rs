@@ -285,6 +285,7 @@ pub fn new_branch(name: &str, timeline: &Timeline, created_at: Timestamp) -> Bra
         disposability: Disposability::Never,
         has_superuser: false,
         rewinds: 0,
+        rescues: 0,
         stops: 0,
     }
 }

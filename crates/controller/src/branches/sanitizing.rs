@@ -95,12 +95,12 @@ pub(super) async fn close(transaction: &Transaction, branch: &Branch) -> Result<
     Ok(())
 }
 
-/// Whether a compute must refuse `app` if that is a superuser. On a `main` that never went back, such
+/// Whether a compute must refuse `app` if that is a superuser. On a `main` that nobody took back, such
 /// rights have not been taken away since an operator gave them, and production may depend on them.
 pub(super) fn is_app_ordinary(tenant: &Tenant, branch: &Branch, is_read_only: bool) -> bool {
     let is_present = branch.name == FIRST_BRANCH
         && (branch.parent.is_none() || branch.has_superuser)
-        && branch.rewinds == 0
+        && branch.rewinds == branch.rescues
         && !is_read_only;
     !is_present && !branch.grants_superuser() && tenant.policy.sanitized != Sanitized::Never
 }

@@ -62,6 +62,9 @@ pub struct Branch {
     /// bring back data that had been masked.
     #[serde(default)]
     pub rewinds: u32,
+    /// How many of the `rewinds` were rescues, whose moment nobody chose. Silt 0.2 drops this.
+    #[serde(default)]
+    pub rescues: u32,
     /// How often its computes were told to stop. A wake from before a stop must not undo it.
     #[serde(default)]
     pub stops: u32,
@@ -164,6 +167,10 @@ impl Branch {
 
     pub fn rewound(self) -> Self {
         Self { rewinds: self.rewinds + 1, ..self }
+    }
+
+    pub fn rescued(self) -> Self {
+        Self { rescues: self.rescues + 1, ..self }.rewound()
     }
 
     pub fn at(tenant: TenantId, name: &str) -> Key<Self> {

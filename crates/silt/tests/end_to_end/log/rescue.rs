@@ -69,6 +69,20 @@ async fn a_rescue_keeps_what_only_the_survivor_has_once_the_operator_agrees() {
     cluster.silt("scrub shop").await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn production_logs_in_after_a_rescue_although_app_is_a_superuser() {
+    let cluster = Cluster::start().await;
+    let ledger = Ledger::create(&cluster, "shop").await;
+    // So that the survivor is part of every quorum.
+    cluster.kill_node("acceptor-1").await;
+    cluster.connect("shop/main --admin").await.execute("alter role app superuser").await;
+    let url = cluster.url("shop/main").await;
+    ledger.stop_compute(&cluster).await;
+    lose_two_disks(&cluster).await;
+    cluster.silt("rescue shop/main --accept-loss").await;
+    assert_eq!(Session::connect(&url).await.value("show is_superuser").await, "on");
+}
+
 /// A cluster in which `acceptor-3` and object storage have the note `kept`, and only the other two
 /// acceptors and the page server that is named have `late`. The branch `beyond` shows both.
 async fn shop_with_laggard() -> (Cluster, &'static str, Lsn) {
