@@ -75,6 +75,8 @@ pub struct Compute {
     pub wal: Arc<Wal>,
     pub sessions: Arc<Sessions>,
     pub roles: Roles,
+    /// Two rewrites of the catalogs at once would deadlock.
+    pub removing_remnants: tokio::sync::Mutex<()>,
     /// How its [`Repair`] ended, if it needs one. No client is admitted before this is set.
     pub repaired: SetOnce<Result<()>>,
     has_stale_brin: bool,

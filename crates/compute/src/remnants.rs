@@ -6,8 +6,8 @@ use std::time::Duration;
 use silt_base::{Context, Error, Result};
 use silt_postgres::image::{CLOSE_DATABASES, OPEN_DATABASES};
 use tokio::time::{sleep, timeout};
-use tokio_postgres::Row;
 use tokio_postgres::types::Type;
+use tokio_postgres::{Client, Row};
 
 use crate::postmaster::{AdminSession, failed};
 use crate::session::Sessions;
@@ -25,39 +25,100 @@ const OLDER_SNAPSHOT: &str = "select \
     case when backend_type = 'autovacuum worker' then pg_cancel_backend(pid) end \
     from pg_stat_get_activity(null) where age(backend_xmin) > age($1::xid) limit 1";
 
+/// The search path for the functions in the indexes of the table `c`: the one that its owner logs in
+/// with, and then the schemas of the table and those functions, in case only sessions set one.
+/// Postgres runs the functions as that owner. No query of ours may look a name up on this path.
+const SEARCH_PATH: &str = r#"concat_ws(', ',
+    nullif(coalesce((
+        select substr(setting, length('search_path=') + 1)
+        from pg_db_role_setting, unnest(setconfig) setting
+        where starts_with(setting, 'search_path=') and setrole in (0, c.relowner)
+            and setdatabase in (0, (select oid from pg_database where datname = current_database()))
+        order by setrole desc, setdatabase desc limit 1), '"$user", public'), ''),
+    (with tables as (
+        select c.oid union select relid from pg_partition_tree(case c.relkind when 'p' then c.oid end)
+    ), users (classid, objid) as (
+        select 'pg_class'::regclass::oid, indexrelid from pg_index
+        where indrelid = any(array(table tables))
+        union all select tableoid, oid from pg_statistic_ext where stxrelid = any(array(table tables)))
+    select c.relnamespace::regnamespace::text || ', '
+        || string_agg(distinct pronamespace::regnamespace::text, ', ')
+    from users join pg_depend using (classid, objid)
+        join pg_proc p on (p.tableoid, p.oid) = (refclassid, refobjid)),
+    'public')"#;
+const TABLE_NAME: &str = "format('%s.%I', c.relnamespace::regnamespace, c.relname)";
+const SET_SEARCH_PATH: &str = "select \
+    pg_catalog.set_config('search_path', pg_catalog.convert_from($1, 'SQL_ASCII'), false)";
+
 /// `ANALYZE` alone keeps the statistics of a table without rows, and of a column that it skips. Each
-/// table's are replaced in one transaction, so that no plan is made without any. An index's functions
-/// may need the usual search path; Postgres runs them as the table's owner.
-const RENEW_STATISTICS: &str = "do $$
+/// table's are replaced in one transaction, so that no plan is made without any.
+///
+/// A table that cannot be analyzed loses its statistics only if it `may_lose` them. Otherwise that is
+/// an error, unless it has none, or they describe another server's rows.
+fn renew_statistics(may_lose: bool) -> String {
+    format!(
+        "do $$
 declare
     relation oid;
-    kind \"char\";
+    it record;
+    had_any boolean;
+    keeps_old boolean;
 begin
-    for relation, kind in
-        select oid, relkind from pg_class
+    for relation in
+        select oid from pg_class
         where relpersistence <> 't' and relkind in ('r', 'm', 'p', 'f') and oid in (
             select coalesce(indrelid, starelid)
             from pg_statistic left join pg_index on indexrelid = starelid
             union select stxrelid from pg_statistic_ext)
     loop
-        continue when not exists (select from pg_class where oid = relation);
-        if kind in ('r', 'p') then
-            execute format('lock table only %s in share update exclusive mode', relation::regclass);
+        select relkind, {TABLE_NAME} as name, {SEARCH_PATH} as path into it
+        from pg_class c where oid = relation;
+        continue when not found;
+        if it.relkind in ('r', 'p') then
+            execute format('lock table only %s in share update exclusive mode', it.name);
         end if;
         delete from pg_statistic where starelid =
             any(relation || array(select indexrelid from pg_index where indrelid = relation));
+        had_any = found;
         delete from pg_statistic_ext_data
         where stxoid in (select oid from pg_statistic_ext where stxrelid = relation);
+        had_any = had_any or found;
         begin
-            execute format('set local search_path = pg_catalog, public; analyze %s;
-                set local search_path = pg_catalog', relation::regclass);
+            execute format('select set_config(''search_path'', %L, true); analyze %s;
+                set local search_path = pg_catalog', it.path, it.name);
+            keeps_old = false;
         exception
             when lock_not_available or transaction_rollback or insufficient_resources then raise;
-            when others then raise log '% is left without statistics: %', relation::regclass, sqlerrm;
+            when others then
+                keeps_old = had_any and not {may_lose};
+                if keeps_old and it.relkind <> 'f' then
+                    raise 'cannot analyze %: %', it.name, sqlerrm;
+                end if;
+                raise log 'cannot analyze %: %', it.name, sqlerrm;
         end;
-        commit;
+        if keeps_old then rollback; else commit; end if;
     end loop;
-end $$";
+end $$"
+    )
+}
+
+/// Each search path, with the tables to rewrite under it. If one path serves all indexes that use more
+/// than Postgres's own functions, its list is empty, which means every table.
+fn rewrites_by_path() -> String {
+    format!(
+        "with special as (
+            select oid, {SEARCH_PATH} as path from pg_class c
+            where relkind in ('r', 'm') and relpersistence <> 't' and oid in (
+                select indrelid from pg_index join pg_depend on objid = indexrelid
+                where classid = 'pg_class'::regclass and refclassid::regclass::text
+                    in ('pg_proc', 'pg_operator', 'pg_opclass', 'pg_type')))
+        select textsend(coalesce(path, (select min(path) from special), 'pg_catalog')),
+            case when (select count(distinct path) from special) > 1
+                then string_agg({TABLE_NAME}, ',') else '' end
+        from pg_class c left join special using (oid)
+        where relkind in ('r', 'm') and relpersistence <> 't' group by 1"
+    )
+}
 
 /// Renews the statistics of every database. If it `rewrites`, dead rows and dropped columns go too,
 /// which locks each table in turn. Safe to cut short and repeat.
@@ -82,16 +143,23 @@ async fn remove_from_each(
     databases: &[Row],
     rewrites: bool,
 ) -> Result<()> {
-    let mut statements = vec!["set lock_timeout = '10s'", RENEW_STATISTICS];
-    if rewrites {
-        statements.extend(["set search_path = pg_catalog, public", "vacuum full"]);
-    }
     for database in databases {
         let name: &[u8] = database.try_get(0).map_err(failed)?;
         let session = AdminSession::enter(name, sessions.connect_host()?).await?;
-        for statement in &statements {
-            let outcome = session.client.batch_execute(statement).await.map_err(failed);
-            outcome.context(format_args!("database {:?}", String::from_utf8_lossy(name)))?;
+        let outcome = remove_from(&session.client, rewrites).await.map_err(failed);
+        outcome.context(format_args!("database {:?}", String::from_utf8_lossy(name)))?;
+    }
+    Ok(())
+}
+
+async fn remove_from(database: &Client, rewrites: bool) -> Result<(), tokio_postgres::Error> {
+    database.batch_execute("set lock_timeout = '10s'").await?;
+    database.batch_execute(&renew_statistics(rewrites)).await?;
+    if rewrites {
+        for group in database.query_typed(&rewrites_by_path(), &[]).await? {
+            let (path, tables): (&[u8], &str) = (group.try_get(0)?, group.try_get(1)?);
+            database.query_typed(SET_SEARCH_PATH, &[(&path, Type::BYTEA)]).await?;
+            database.batch_execute(&format!("vacuum full {tables}")).await?;
         }
     }
     Ok(())

@@ -152,6 +152,7 @@ impl Compute {
             displaced_at: OnceLock::new(),
             stop_advanced_at: Mutex::default(),
             roles: Roles::default(),
+            removing_remnants: tokio::sync::Mutex::default(),
             repaired: SetOnce::new_with((!needs_repair).then_some(Ok(()))),
             has_stale_brin,
             has_opened_databases,

@@ -128,6 +128,7 @@ impl compute::Service for Calls {
         let compute = entry.started().await?;
         let remove = async {
             compute.repaired.wait().await.clone()?;
+            let _turn = compute.removing_remnants.lock().await;
             crate::remnants::remove(&compute.sessions, rewrites).await
         };
         entry.closing.interrupt(compute.termination().guard(Box::pin(remove))).await??
