@@ -12,7 +12,6 @@ use crate::background::{Budget, Threads, Turns};
 use crate::metrics::METRICS;
 use crate::residency::{Listing, Residency, ResidencyTotals, ShardResidency, Use};
 use crate::scrub::{Scrub, scrub_newest};
-use crate::sorted_run::SortedRun;
 use crate::storage::{Cache, Home, Spill, layers_of};
 use crate::timeline::{Core, OwnerEpochs, Writers};
 use crate::{Image, Options, Origin, Timeline, TimelineName, Tuning};
@@ -140,10 +139,7 @@ impl Store {
     ) -> Result<()> {
         let list = |timeline| async move {
             let home = Home::Timeline(TimelineName { tenant, timeline, shard });
-            let (name, manifest) = home.newest_manifest(&self.0.objects, None).await?.unzip();
-            let runs = manifest.unwrap_or_default().runs.into_iter();
-            let runs = Vec::from_iter(runs.map(|run| SortedRun::from_record(home, run)));
-            Result::<_>::Ok((home, Listing::new(&runs, name, false)))
+            Listing::newest(&self.0.objects, home).await.map(|listing| (home, listing))
         };
         let listings = stream::iter(timelines).map(list).buffer_unordered(MANIFESTS_AT_ONCE);
         let mut homes: Vec<_> = listings.try_collect().await?;

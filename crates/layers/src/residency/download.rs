@@ -1,14 +1,19 @@
 //! Fetches what a resident shard lacks. A shard has a task only while that goes on.
 
+use std::collections::{HashMap, HashSet};
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use silt_base::Result;
 
-use super::{DOWNLOADS_AT_ONCE, Residency, ShardName};
+use super::{DOWNLOADS_AT_ONCE, Listing, Residency, ShardName};
 use crate::background::Chore;
-use crate::storage::{Layer, requests_for};
+use crate::format::LayerId;
+use crate::storage::{Home, Layer, requests_for};
+
+/// Layers that are missing from object storage, or damaged there.
+type Unfetched = HashMap<Home, HashSet<LayerId>>;
 
 impl Residency {
     /// After a failure it ends. The shard's next use or upload starts it again.
@@ -17,11 +22,55 @@ impl Residency {
             let this = self.clone();
             // It fails only when the runtime is shutting down.
             let _ = tokio::task::spawn_blocking(move || this.free_replaced(name)).await;
-            if let Err(error) = self.fetch(name, &self.lacking(name)).await {
+            if let Err(error) = self.complete(name).await {
                 let (tenant, shard) = name;
                 tracing::warn!(%tenant, %shard, %error, "cannot download a resident shard");
             }
         }
+    }
+
+    /// A list may be older than a merge or a purge, so the manifest decides about what is missing.
+    async fn complete(self: &Arc<Self>, name: ShardName) -> Result<()> {
+        let mut lost = HashSet::new();
+        for (home, unfetched) in self.fetch(name, &self.lacking(name)).await? {
+            match Listing::newest(self.chunks.objects(), home).await {
+                Ok(newest) => self.renew(name, home, &unfetched, newest),
+                Err(error) if error.is_retryable() => return Err(error),
+                // Damage is left for reads and scrubs to report.
+                Err(_) => {}
+            }
+            lost.extend(unfetched);
+        }
+        if let Some(shard) = self.state.lock().shards.get_mut(&name) {
+            shard.lost = lost;
+        }
+        Ok(())
+    }
+
+    /// Acts only if that takes an `unfetched` layer off the list, so a lost one causes no loop.
+    fn renew(
+        self: &Arc<Self>,
+        name: ShardName,
+        home: Home,
+        unfetched: &HashSet<LayerId>,
+        newest: Listing,
+    ) {
+        let current: HashSet<_> = newest.layers.iter().map(|it| it.record.id).collect();
+        let outdated = unfetched - &current;
+        let mut state = self.state.lock();
+        let Some(shard) = state.shards.get_mut(&name) else { return };
+        let Some(member) = shard.members.get_mut(&home) else { return };
+        if !member.listing.layers.iter().any(|it| outdated.contains(&it.record.id)) {
+            return;
+        }
+        if newest.manifest.is_none() {
+            return state.remove_members(name..=name, |other, _| other == home);
+        }
+        // After a restore from a backup, the outdated list has the higher rank.
+        member.listing.manifest = None;
+        let last_used = member.last_used;
+        self.set_member(shard, home, newest, last_used);
+        self.settle(&mut state, name, false);
     }
 
     fn free_replaced(&self, name: ShardName) {
@@ -47,7 +96,7 @@ impl Residency {
     }
 
     /// All directories go first: with them, a read that misses waits for one request and not two.
-    async fn fetch(&self, name: ShardName, layers: &[Arc<Layer>]) -> Result<()> {
+    async fn fetch(&self, name: ShardName, layers: &[Arc<Layer>]) -> Result<Unfetched> {
         let from = |layer: &Arc<Layer>, start| {
             requests_for((layer.clone(), self.chunks.numbers(start..layer.record.bytes())))
         };
@@ -57,17 +106,19 @@ impl Residency {
         let requests = stream::iter(spans).map(|(layer, numbers)| async move {
             let _turn = self.download_turns.take(name.0).await;
             match self.is_resident(name) {
-                true => Some(self.chunks.prefetch(&layer, numbers).await),
+                true => Some((self.chunks.prefetch(&layer, numbers).await, layer)),
                 false => None,
             }
         });
         let mut outcomes = pin!(requests.buffer_unordered(DOWNLOADS_AT_ONCE / 2));
-        while let Some(Some(outcome)) = outcomes.next().await {
-            // A merge may have replaced a layer meanwhile. Damage is left for reads to report.
-            if outcome.as_ref().is_err_and(silt_base::Error::is_retryable) {
-                return outcome;
+        let mut unfetched = Unfetched::new();
+        while let Some(Some((outcome, layer))) = outcomes.next().await {
+            match outcome {
+                Ok(()) => {}
+                Err(error) if error.is_retryable() => return Err(error),
+                Err(_) => drop(unfetched.entry(layer.home).or_default().insert(layer.record.id)),
             }
         }
-        Ok(())
+        Ok(unfetched)
     }
 }

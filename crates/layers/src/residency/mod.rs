@@ -17,7 +17,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use silt_base::{ImageId, Shard, TenantId, TimelineId};
+use silt_base::{ImageId, Result, Shard, TenantId, TimelineId};
+use silt_objects::Objects;
 use tokio::time::Instant;
 
 use self::admission::Candidate;
@@ -36,6 +37,8 @@ const RESIDENT_PERCENT: u64 = 80;
 const MERGING_PERCENT: u64 = 95;
 /// Requests under way, of up to 2 MiB each. One tenant gets half of them.
 const DOWNLOADS_AT_ONCE: usize = 32;
+/// Outlasts the uploads and reads that were under way when a timeline was deleted.
+const DELETION_REMEMBERED_FOR: Duration = Duration::from_secs(600);
 
 pub type ShardName = (TenantId, Shard);
 
@@ -88,6 +91,14 @@ impl Listing {
         let layers = runs.iter().rev().flat_map(|run| run.layers.iter().cloned()).collect();
         Self { layers, manifest, is_owners, last_manifest: None }
     }
+
+    /// What the newest manifest lists, if there is one.
+    pub async fn newest(objects: &Objects, home: Home) -> Result<Self> {
+        let (name, manifest) = home.newest_manifest(objects, None).await?.unzip();
+        let runs = manifest.unwrap_or_default().runs.into_iter();
+        let runs = Vec::from_iter(runs.map(|run| SortedRun::from_record(home, run)));
+        Ok(Self::new(&runs, name, false))
+    }
 }
 
 /// One timeline of an active shard, or its image.
@@ -106,6 +117,8 @@ struct ActiveShard {
     is_standby: bool,
     /// Layers that another server has replaced, and that may still take room here.
     replaced: Vec<Arc<Layer>>,
+    /// Layers that the last download found missing or damaged. Nobody waits for those.
+    lost: HashSet<LayerId>,
     download: Arc<Chore>,
 }
 
@@ -125,6 +138,8 @@ struct State {
     unsaved: HashSet<ShardName>,
     /// Deleted layers. Until their slots are free, the cache would grow rather than reuse them.
     unwanted: HashSet<LayerId>,
+    /// When timelines were deleted. No use makes one of them a member again.
+    deleted: BTreeMap<TimelineId, Instant>,
 }
 
 /// Its lock is taken before a snapshot's and the disk cache's.
@@ -164,7 +179,11 @@ impl Residency {
         if usage == Use::Read && !state.shards.contains_key(&name) {
             return;
         }
-        let shard = state.shards.entry(name).or_default();
+        let State { shards, deleted, .. } = &mut *state;
+        let is_deleted =
+            |home| matches!(home, Home::Timeline(it) if deleted.contains_key(&it.timeline));
+        let homes = homes.filter(|(home, _)| !is_deleted(*home));
+        let shard = shards.entry(name).or_default();
         if usage != Use::Read {
             shard.is_standby = usage == Use::Standby;
         }
@@ -200,6 +219,7 @@ impl Residency {
         let ids = Vec::from_iter(layers.filter(|it| is_meant(it.home)).map(|it| it.record.id));
         // A whole tenant may be wanted again before then.
         state.unwanted.extend(ids.into_iter().filter(|_| timeline.is_some()));
+        state.deleted.extend(timeline.map(|id| (id, Instant::now())));
         state.remove_members(names, |home, _| is_meant(home));
     }
 
@@ -211,6 +231,7 @@ impl Residency {
     pub fn maintain(&self) {
         let mut state = self.state.lock();
         state.remove_members(.., |_, member| self.unused_for(member) >= self.resident_for);
+        state.deleted.retain(|_, at| at.elapsed() < DELETION_REMEMBERED_FOR);
         self.admit(&mut state, None);
         let unwanted = std::mem::take(&mut state.unwanted);
         drop(state);
@@ -221,12 +242,13 @@ impl Residency {
     pub fn of(&self, name: ShardName) -> Option<ShardResidency> {
         let state = self.state.lock();
         let shard = state.shards.get(&name)?;
-        let mut report = ShardResidency {
-            is_resident: shard.is_resident,
-            bytes: shard.bytes(),
-            bytes_on_disk: shard.layers().map(|layer| self.chunks.cached_bytes(layer)).sum(),
-            ..ShardResidency::default()
-        };
+        let mut report = ShardResidency { is_resident: shard.is_resident, ..Default::default() };
+        for layer in shard.layers() {
+            let cached = self.chunks.cached_bytes(layer);
+            let is_lost = shard.lost.contains(&layer.record.id);
+            report.bytes += if is_lost { cached } else { self.chunks.slot_bytes(layer) };
+            report.bytes_on_disk += cached;
+        }
         for home in shard.members.keys() {
             match home {
                 Home::Timeline(name) => report.timelines.push(name.timeline),

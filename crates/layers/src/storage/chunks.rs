@@ -188,6 +188,10 @@ impl Chunks {
         tokio::task::spawn_blocking(write).await.unwrap_or(false)
     }
 
+    pub fn objects(&self) -> &Objects {
+        &self.objects
+    }
+
     pub fn remove(&self, layer: &Layer, range: Range<u64>) {
         self.numbers(range).for_each(|number| self.disk.remove((layer.record.id, number)));
     }

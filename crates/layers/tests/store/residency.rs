@@ -3,8 +3,9 @@
 use std::fs;
 use std::time::Duration;
 
+use object_store::ObjectStoreExt;
 use silt_base::{Shard, TenantId};
-use silt_layers::{Timeline, TimelineName};
+use silt_layers::{Timeline, TimelineName, delete_timeline};
 
 use crate::support::*;
 
@@ -279,4 +280,67 @@ async fn a_shard_gives_up_its_unused_branches_before_its_place() {
         tokio::time::sleep(Duration::from_hours(7)).await;
         assert!(is_resident(&node, 1), "with branch {number}");
     }
+}
+
+fn lacking_bytes(node: &Node) -> u64 {
+    let held = node.store.residency(TenantId(1), Shard::WHOLE).unwrap();
+    held.bytes - held.bytes_on_disk
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_ends_though_listed_layers_were_merged_purged_or_lost() {
+    for fate in ["merged", "purged", "lost"] {
+        let world = world_with(&[100]).await;
+        let (writer, node) = (world.node(), small_node(&world));
+        let main = activate(&node, 1).await;
+        let written = writer.fork(name(9), &writer.root(name(1)).await, main.ingested()).await;
+        let owner = writer.own(&written).await;
+        write_pages(&written, 0..100, 1).await;
+        owner.upload().await.unwrap();
+        let listed = world.layers(name(9)).await.remove(0);
+        let fork = node.fork(name(9), &main, main.ingested()).await;
+        node.cut_after(0);
+        fork.make_resident();
+        quiesce().await;
+        node.heal();
+
+        match fate {
+            "purged" => delete_timeline(&world.objects, name(9)).await.unwrap(),
+            "lost" => world.objects.delete(&listed.location).await.unwrap(),
+            _ => {
+                while world.layers(name(9)).await.contains(&listed) {
+                    write_pages(&written, 0..100, 2).await;
+                    owner.upload().await.unwrap();
+                    quiesce().await;
+                }
+            }
+        }
+        main.make_resident();
+        quiesce().await;
+        assert_eq!(lacking_bytes(&node), 0, "{fate}");
+        let held = node.store.residency(TenantId(1), Shard::WHOLE).unwrap();
+        assert_eq!(held.timelines.contains(&name(9).timeline), fate != "purged", "{fate}");
+        let reopened = node.fork(name(9), &main, main.ingested()).await;
+        quiesce().await;
+        let before = gets(&node);
+        if fate == "merged" {
+            assert_pages(&reopened, 0..100, 2, written.ingested()).await;
+        }
+        quiesce().await;
+        assert_eq!(gets(&node), before, "{fate}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn work_under_way_does_not_make_a_deleted_timeline_resident_again() {
+    let node = small_node(&world_with(&[100]).await);
+    let main = activate(&node, 1).await;
+    let fork = node.fork(name(9), &main, main.ingested()).await;
+    let owner = node.own(&fork).await;
+    write_pages(&fork, 0..100, 1).await;
+    node.store.release_timeline(TenantId(1), name(9).timeline);
+    owner.upload().await.unwrap();
+    node.store.mirror(TenantId(1), Shard::WHOLE, vec![name(9).timeline], None).await.unwrap();
+    let held = node.store.residency(TenantId(1), Shard::WHOLE).unwrap();
+    assert_eq!(held.timelines, [name(1).timeline]);
 }
