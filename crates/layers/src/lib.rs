@@ -25,6 +25,7 @@ mod storage;
 mod store;
 mod synthetic;
 mod timeline;
+mod usage;
 mod version;
 
 pub use batch::Batch;
@@ -40,3 +41,4 @@ pub use synthetic::synthesize_manifest;
 pub use timeline::{
     Backlog, Confirm, Draft, Origin, Owner, Timeline, delete_timeline, is_stored_beyond,
 };
+pub use usage::bytes_stored_for;

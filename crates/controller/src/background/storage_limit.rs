@@ -1,15 +1,16 @@
 //! Holds a tenant to its limit on stored bytes.
 //!
 //! Once all that it stores reaches the limit, its forks stop. `main` and its protected branches stop
-//! only if their own lineages reach it, so that no pull request can take production down.
+//! only if what they can read reaches it, so that no pull request can take production down.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use silt_api::Timestamp;
-use silt_base::Result;
+use silt_base::{ErrorKind, Lsn, Result, Shard, TimelineId};
+use silt_layers::{TimelineName, bytes_stored_for};
 use silt_objects::{Objects, classify, tenant_prefix};
 
 use super::GcSchedule;
@@ -19,7 +20,11 @@ use crate::rows::{AuditEntry, Branch, Overuse, Rows, Tenant, TenantFacts, Timeli
 
 /// A tenant is measured about this often while it uploads as much as its limit.
 const CHECKS_PER_LIMIT: f64 = 64.0;
+/// A restore is never refused, and leaves bytes behind that production cannot read. So production
+/// also stops once its ended ancestors hold this many limits. Forks stop long before they add that.
+const LIMITS_IN_ENDED_ANCESTORS: u64 = 4;
 const STOPS_AT_ONCE: usize = 16;
+const MANIFESTS_AT_ONCE: usize = 16;
 /// A slower stop goes on by itself, and must not spare the tenant's other branches.
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -29,6 +34,15 @@ pub struct StorageLimits {
     pub computes: Arc<Computes>,
     pub objects: Objects,
     pub gc_schedule: GcSchedule,
+}
+
+/// What `main` and the protected branches read.
+#[derive(Default)]
+struct Production {
+    /// Their own timelines at the heads, and their ancestors at the forks.
+    positions: HashMap<TimelineId, BTreeSet<Lsn>>,
+    /// Those of the ancestors that have lost their names, as they stand in objects' names.
+    ended: HashSet<String>,
 }
 
 /// True with a chance in proportion to the `bytes` that were just stored. That needs no count that
@@ -81,34 +95,65 @@ impl StorageLimits {
     }
 
     async fn measure(&self, facts: &TenantFacts, limit: u64) -> Result<Overuse> {
-        let production = self.production_timelines(facts).await?;
-        let (prefix, mut all_bytes, mut production_bytes) = (tenant_prefix(facts.id), 0, 0);
+        let production = self.production(facts).await?;
+        let (prefix, mut all_bytes, mut ended_bytes) = (tenant_prefix(facts.id), 0, 0);
         let mut objects = self.objects.list(Some(&prefix));
         while let Some(object) = objects.try_next().await.map_err(classify)? {
             let timeline = object.location.prefix_match(&prefix).and_then(|mut rest| rest.next());
             all_bytes += object.size;
-            if timeline.is_some_and(|timeline| production.contains(timeline.as_ref())) {
-                production_bytes += object.size;
+            if timeline.is_some_and(|timeline| production.ended.contains(timeline.as_ref())) {
+                ended_bytes += object.size;
             }
         }
-        Ok(match (all_bytes >= limit, production_bytes >= limit) {
-            (false, _) => Overuse::None,
-            (true, false) => Overuse::ByForks,
-            (true, true) => Overuse::ByProduction,
+        Ok(if all_bytes < limit {
+            Overuse::None
+        } else if ended_bytes / LIMITS_IN_ENDED_ANCESTORS < limit
+            && self.bytes_read_by(facts, &production).await? < limit
+        {
+            Overuse::ByForks
+        } else {
+            Overuse::ByProduction
         })
     }
 
-    /// The ids of the timelines that production reads, as they stand in objects' names.
-    async fn production_timelines(&self, facts: &TenantFacts) -> Result<HashSet<String>> {
-        let (mut branches, mut ids) = (self.rows.scan(Branch::of(facts.id)), HashSet::new());
-        while let Some(branch) = branches.try_next().await? {
-            if branch.is_production()
-                && let Some(timeline) = self.rows.get(&Timeline::at(branch.timeline_ref())).await?
-            {
-                let ancestry = self.history.ancestry(&timeline).await?;
-                ids.extend(ancestry.timelines().iter().map(|timeline| timeline.id.to_string()));
+    /// Goes by manifests. In a listing, a merge under way doubles what is kept for forks too.
+    async fn bytes_read_by(&self, facts: &TenantFacts, production: &Production) -> Result<u64> {
+        let mut shares = Vec::new();
+        for (&timeline, positions) in &production.positions {
+            for shard in Shard::all(facts.shard_count) {
+                let name = TimelineName { tenant: facts.id, timeline, shard };
+                shares.push(bytes_stored_for(&self.objects, name, positions));
             }
         }
-        Ok(ids)
+        let (mut shares, mut bytes) = (stream::iter(shares).buffer_unordered(MANIFESTS_AT_ONCE), 0);
+        while let Some(share) = shares.next().await {
+            match share {
+                // Forks must stop all the same.
+                Err(error) if error.kind() == ErrorKind::Damaged => {
+                    tracing::warn!(%error, "a shard does not count against its storage limit");
+                }
+                share => bytes += share?,
+            }
+        }
+        Ok(bytes)
+    }
+
+    async fn production(&self, facts: &TenantFacts) -> Result<Production> {
+        let mut branches = self.rows.scan(Branch::of(facts.id));
+        let mut production = Production::default();
+        while let Some(branch) = branches.try_next().await? {
+            if branch.is_production()
+                && let Some(own) = self.rows.get(&Timeline::at(branch.timeline_ref())).await?
+            {
+                production.positions.entry(own.id).or_default().insert(Lsn::MAX);
+                for timeline in self.history.ancestry(&own).await?.timelines() {
+                    production.ended.extend(timeline.is_ended.then(|| timeline.id.to_string()));
+                    if let Some(parent) = timeline.parent {
+                        production.positions.entry(parent).or_default().insert(timeline.start);
+                    }
+                }
+            }
+        }
+        Ok(production)
     }
 }

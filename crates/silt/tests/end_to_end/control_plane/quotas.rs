@@ -56,3 +56,71 @@ async fn a_fork_that_fills_the_storage_is_stopped_and_main_only_by_its_own_bytes
     shop.cluster.silt("tenant update shop --storage-max 1GiB").await;
     shop.write("pr", 2).await;
 }
+
+/// About 2 MiB that do not compress.
+const NOISE: &str = "insert into noise select string_agg(uuid_send(gen_random_uuid()), '') \
+    from generate_series(1, 1300) n, generate_series(1, 100) group by n";
+
+/// Sets a limit that the tenant has passed, and `main` alone has not.
+async fn assert_only_forks_stop(shop: &Shop) {
+    let url = shop.url("pr", None).await.unwrap();
+    shop.cluster.silt("tenant update shop --storage-max 6MiB").await;
+    let refusal = eventually("the fork stops", async || {
+        Session::try_connect(&url).await.err().filter(|it| it.contains("storage limit"))
+    });
+    let refusal = refusal.await;
+    assert!(refusal.contains("only main and protected branches may write"), "{refusal}");
+    shop.write("main", 1).await;
+}
+
+#[tokio::test]
+async fn main_is_not_charged_for_what_a_protected_branch_s_parent_writes_later() {
+    let shop = Shop::start().await;
+    shop.fork("pr", "main", None).await.unwrap();
+    let session = shop.connect("pr").await;
+    session.try_rows("create table noise (bytes bytea)").await.unwrap();
+    shop.fork("demo", "pr", None).await.unwrap();
+    shop.cluster.silt("branch protect shop/demo").await;
+    for _ in 0..4 {
+        session.try_rows(NOISE).await.unwrap();
+    }
+    shop.api.upload("shop", "pr").await.unwrap();
+    assert_only_forks_stop(&shop).await;
+}
+
+#[tokio::test]
+async fn main_is_not_charged_for_old_states_that_only_forks_keep() {
+    let shop = Shop::start().await;
+    shop.cluster.silt("tenant update shop --history 0s").await;
+    for fork in ["a", "b", "c", "d", "pr"] {
+        let session = shop.connect("main").await;
+        for statement in ["drop table if exists noise", "create table noise (bytes bytea)", NOISE] {
+            session.try_rows(statement).await.unwrap();
+        }
+        shop.cluster.silt("compute stop shop/main").await;
+        shop.fork(fork, "main", None).await.unwrap();
+    }
+    shop.cluster.silt("branch cleanup shop/main").await;
+    assert_only_forks_stop(&shop).await;
+}
+
+#[tokio::test]
+async fn what_a_restore_left_behind_stops_main_only_at_several_times_the_limit() {
+    let shop = Shop::start().await;
+    let before = shop.write("main", 0).await;
+    shop.fork("pr", "main", None).await.unwrap();
+    let session = shop.connect("main").await;
+    for statement in ["create table noise (bytes bytea)", NOISE, NOISE, NOISE, NOISE] {
+        session.try_rows(statement).await.unwrap();
+    }
+    shop.api.upload("shop", "main").await.unwrap();
+    shop.cluster.silt(&format!("branch restore shop/main --at {before} --keep-as old")).await;
+    assert_only_forks_stop(&shop).await;
+
+    let url = shop.url("main", None).await.unwrap();
+    shop.cluster.silt("tenant update shop --storage-max 1MiB").await;
+    let refusal = eventually("main stops", async || {
+        Session::try_connect(&url).await.err().filter(|it| it.contains("no branch may write"))
+    });
+    refusal.await;
+}
