@@ -169,6 +169,8 @@ of the correctness review by their harm. A new file needs no line here.
 - [`silt diff` connected wherever a fork told it to](diff-followed-a-name.md)
 - [Clients that stopped reading kept their places in the gateway](unread-sessions-kept-places.md)
 - [Copies of a database evaded the storage limit](copies-evaded-the-storage-limit.md)
+- [Forks stopped `main` at the storage limit](forks-used-up-the-storage-of-main.md)
+- [Drains waited for layers that were gone](drain-waited-for-deleted-layers.md)
 - [Forks kept `main` from waking](forks-held-all-ingest-turns.md)
 - [A fork could make its host list billions of files](endless-listing.md)
 - [Queued listings each waited a whole read timeout](queued-reads-waited-many-timeouts.md)
