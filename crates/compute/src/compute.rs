@@ -183,8 +183,13 @@ impl Compute {
             idle_for: self.sessions.idle_for(),
             timing: self.timing().into(),
             has_unlogged_data: self.has_unlogged_data(),
-            stop_stalled_for: self.stop_advanced_at.lock().map(|at| at.elapsed()),
+            stop_stalled_for: self.stop_stalled_for(),
         }
+    }
+
+    /// `None` unless it is a writer whose clean stop has begun.
+    pub fn stop_stalled_for(&self) -> Option<Duration> {
+        self.stop_advanced_at.lock().map(|at| at.elapsed())
     }
 
     pub fn timing(&self) -> Timing {

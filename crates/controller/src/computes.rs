@@ -229,7 +229,7 @@ impl Computes {
     }
 
     /// Notes that a compute, which keeps its lease for now, is about to crash.
-    async fn record_doubt(&self, compute: &Compute) -> Result<()> {
+    pub async fn record_doubt(&self, compute: &Compute) -> Result<()> {
         let record =
             |transaction| async move { note(&transaction, compute, Ending::Doubtful).await };
         self.rows.transact(record).await

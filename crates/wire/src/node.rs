@@ -274,6 +274,19 @@ impl Node {
         Handle: Fn(Incoming) -> Done + Send + Sync + 'static,
         Done: Future<Output = ()> + Send,
     {
+        self.accept_until(self.stopping(), handle).await
+    }
+
+    /// Like [`Self::accept`], but connections last until `closed`. Pings end when the node stops.
+    pub async fn accept_until<Handle, Done>(
+        &self,
+        closed: &CancellationToken,
+        handle: Handle,
+    ) -> Result<()>
+    where
+        Handle: Fn(Incoming) -> Done + Send + Sync + 'static,
+        Done: Future<Output = ()> + Send,
+    {
         let listener = self.0.listener.lock().take();
         let listener = listener.ok_or_else(|| Error::internal("the node is already serving"))?;
         let (handle, mut handshakes) = (Arc::new(handle), HandshakeQueue::default());
@@ -282,16 +295,18 @@ impl Node {
                 let socket = accept_patiently(&listener).await;
                 let stranger = handshakes.enter().await;
                 let (node, handle) = (self.clone(), handle.clone());
-                tokio::spawn(self.stopping().clone().run_until_cancelled_owned(async move {
+                tokio::spawn(closed.clone().run_until_cancelled_owned(async move {
                     match node.0.greeter.accept(socket, stranger).await {
-                        Ok(incoming) if peers::is_ping(&incoming) => peers::answer(incoming).await,
+                        Ok(incoming) if peers::is_ping(&incoming) => {
+                            node.stopping().run_until_cancelled(peers::answer(incoming)).await;
+                        }
                         Ok(incoming) => handle(incoming).await,
                         Err(error) => tracing::debug!(%error, "refused a connection"),
                     }
                 }));
             }
         };
-        self.stopping().run_until_cancelled(accept).await;
+        closed.run_until_cancelled(accept).await;
         Ok(())
     }
 

@@ -159,7 +159,15 @@ impl Admission {
         }
         make_room(&running, &mut displacing.waiting_for_stop_since).await;
         let tenants = self.line.tenants_waiting_for(DISPLACE_AFTER);
-        if !tenants.is_empty() && Some(Instant::now()) >= displacing.not_before {
+        // A stop that has stalled keeps no other tenant out, whatever share its own has.
+        let stalled = Vec::from_iter(running.iter().filter(|compute| {
+            tenants.iter().any(|it| *it != compute.lineage.tenant)
+                && compute.stop_stalled_for() >= Some(DISPLACE_AFTER)
+        }));
+        if !stalled.is_empty() {
+            stalled.iter().for_each(|victim| displace(victim, shortage));
+            displacing.last_victims = stalled.into_iter().map(Arc::downgrade).collect();
+        } else if !tenants.is_empty() && Some(Instant::now()) >= displacing.not_before {
             let (victims, holdings): (Vec<_>, Vec<_>) =
                 self.choose_victims(tenants, shortage, load, running).await.into_iter().unzip();
             if shortage == Shortage::Places || displacing.suspects.confirm(&holdings) {

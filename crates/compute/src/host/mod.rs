@@ -26,6 +26,7 @@ use silt_wire::transport::{Tagged, read_message, write_message};
 use silt_wire::{Incoming, Node, Role};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use self::admission::Admission;
 use self::calls::Calls;
@@ -96,19 +97,23 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         has_news: Notify::new(),
     });
     host.publish_status();
-    let serve_and_stop = async {
-        let serving = host.clone();
-        node.serve(move |incoming| serving.clone().answer(incoming)).await?;
+    // Calls are answered while computes stop, so that a controller can wait for one, or kill it.
+    let (serving, closed) = (host.clone(), CancellationToken::new());
+    let answering = closed.clone().drop_guard();
+    node.announce_serving(true);
+    let serve = node.accept_until(&closed, move |incoming| serving.clone().answer(incoming));
+    let stop = async {
+        node.stopping().cancelled().await;
         // A silent host's branches are woken elsewhere, which would fence those that are saving.
         tokio::select! {
             biased;
             () = host.stop_computes() => {}
             () = node.send_heartbeats_while_stopping() => {}
         }
-        Ok::<_, Error>(())
     };
     tokio::select! {
-        stopped = serve_and_stop => stopped?,
+        served = serve => served?,
+        () = stop => {}
         () = host.report_forever() => {}
         () = host.drain_when_asked() => {}
         () = host.share_disk_forever() => {}
@@ -116,6 +121,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     }
     host.services.spares.close().await;
     tokio::join!(host.report_last(), host.server_logs.close());
+    drop(answering);
     host.services.page_caches.save().await;
     Ok(())
 }
@@ -124,10 +130,11 @@ impl Host {
     async fn answer(self: Arc<Self>, incoming: Incoming) {
         if incoming.protocol == compute::PROTOCOL {
             compute::serve(incoming, Arc::new(Calls(self))).await;
-        } else if incoming.protocol == compute::SESSION
-            && let Err(error) = waits::operation("attach", self.attach(incoming)).await
-        {
-            tracing::debug!(%error, "a session failed");
+        } else if incoming.protocol == compute::SESSION {
+            let attach = waits::operation("attach", self.attach(incoming));
+            if let Some(Err(error)) = self.node.stopping().run_until_cancelled(attach).await {
+                tracing::debug!(%error, "a session failed");
+            }
         }
     }
 

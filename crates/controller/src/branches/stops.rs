@@ -22,18 +22,30 @@ impl Branches {
             if let Some(receipt) = Receipt::find(&transaction, request).await? {
                 return Ok(Break(receipt.made));
             }
-            let branch = self.settled(&transaction, path).await?;
+            let branch = match transaction.get(&path.key()).await? {
+                // Its change may be waiting for the very stop that is to be cut short.
+                Some(branch) if kill && !branch.is_reserved() => branch,
+                _ => self.settled(&transaction, path).await?,
+            };
             request.caller.require_access(&branch)?;
             transaction.prefetch(Slot::at(branch.timeline, None)).await?;
             let slots = self.rows.all(Slot::of(branch.timeline)).await?;
-            let timeline = branch.timeline_ref();
+            let (timeline, is_changing) = (branch.timeline_ref(), branch.change.is_some());
             transaction.put(&Branch { stops: branch.stops.wrapping_add(1), ..branch });
-            Ok(Continue((timeline, slots)))
+            Ok(Continue((timeline, slots, is_changing)))
         });
-        let (timeline, slots) = match begin.await? {
+        let (timeline, slots, is_changing) = match begin.await? {
             Break(loss) => return Ok(loss.map(Error::conflict)),
             Continue(listed) => listed,
         };
+        // Whoever asked for the change must hear of the loss too.
+        if is_changing {
+            for writer in slots.iter().flat_map(Slot::computes) {
+                if writer.pin.is_none() {
+                    self.computes.record_doubt(writer).await?;
+                }
+            }
+        }
         let mut loss = self.computes.stop_in(&slots, kill).await?;
         if loss.is_none()
             && !kill
@@ -53,7 +65,7 @@ impl Branches {
             if let Some(receipt) = receipt {
                 return Ok(receipt.made.or(made.clone()));
             }
-            if let Some(timeline) = timeline.filter(|it| it.may_have_crashed) {
+            if let Some(timeline) = timeline.filter(|it| it.may_have_crashed && !is_changing) {
                 transaction.put(&Timeline { may_have_crashed: false, ..timeline });
             }
             transaction.put(&Receipt { made: made.clone(), ..Receipt::new(request) });

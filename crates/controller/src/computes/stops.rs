@@ -39,9 +39,19 @@ impl Computes {
         stops.into_iter().try_fold(None, |loss, stop| Ok(loss.or(stop?)))
     }
 
-    /// Like a clean [`Self::stop`], for a compute that is about to be fenced or has a broken host. It
-    /// waits for as long as the stop advances, and kills one that stalls.
+    /// Like a clean [`Self::stop`], for a compute that is about to be fenced. It waits for as long as
+    /// the stop advances, and kills one that stalls.
     pub async fn stop_unless_stalled(&self, compute: &Compute) -> Result<()> {
+        loop {
+            let stopped = self.try_stop_unless_stalled(compute).await;
+            if stopped != Err(Error::busy(STILL_STOPPING)) {
+                return stopped;
+            }
+        }
+    }
+
+    /// Gives up waiting after [`OUTCOME_PATIENCE`].
+    async fn try_stop_unless_stalled(&self, compute: &Compute) -> Result<()> {
         tokio::select! {
             stopped = self.stop(compute, false) => stopped,
             () = self.until_stalled(compute) => {
@@ -71,7 +81,7 @@ impl Computes {
             Ok(info) if host.may_be_starved() && !info.has_unlogged_data => {
                 self.stop(compute, true).await
             }
-            _ => self.stop_unless_stalled(compute).await,
+            _ => self.try_stop_unless_stalled(compute).await,
         }
     }
 
@@ -130,7 +140,7 @@ impl Computes {
                 Err(over) if over.kind() == ErrorKind::NotFound => {
                     return prompt.stop(compute.id, true).await;
                 }
-                // A host that is stopping takes no calls, but reports.
+                // A host that has stopped takes no calls, but has reported.
                 Err(_) if self.rows.get(&compute.key()).await?.is_none() => return Ok(()),
                 Err(_) if began.elapsed() < SILENCE_PATIENCE && !is_down() => {}
                 Err(_) => return Err(error),

@@ -182,7 +182,8 @@ impl Rows {
     {
         let began = Instant::now();
         let mut attempts = 0;
-        while began.elapsed() < CONTENTION_PATIENCE {
+        // One attempt can outlast the patience with no rival, if it has to finish a change first.
+        while attempts < ATTEMPTS_WITHOUT_PAUSE || began.elapsed() < CONTENTION_PATIENCE {
             let (catalog, guesses) = (self.catalog().await?, self.is_guessing && attempts == 0);
             let transaction =
                 Transaction::new(if guesses { catalog.begin_guessing() } else { catalog.begin() });

@@ -28,6 +28,7 @@ mod scratch;
 mod session_ends;
 mod slow_stops;
 mod stale_pages;
+mod stalled_stops;
 mod stopped_branches;
 mod thaws;
 mod warm_starts;

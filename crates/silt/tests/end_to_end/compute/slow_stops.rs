@@ -25,7 +25,7 @@ pub async fn until_cut_off(session: &Session) {
 }
 
 /// The processes below `ancestor` whose command line has `name` in it.
-fn descendants_called(ancestor: u32, name: &str) -> Vec<u32> {
+pub fn descendants_called(ancestor: u32, name: &str) -> Vec<u32> {
     let is_called = |pid: &u32| {
         fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains(name))
     };

@@ -1,0 +1,98 @@
+//! A stop that makes no progress fails no change, keeps nobody out, and can be killed.
+
+use std::time::Duration;
+
+use rustix::process::Signal;
+use silt_testkit::{Cluster, Session, send_signal, try_send_signal};
+use tokio::time::sleep;
+
+use super::compute_of;
+use super::slow_stops::{COUNT, JOBS, connect_patiently, descendants_called, until_cut_off};
+
+/// `shop/main` with unlogged rows, whose stop lasts until its checkpointer is continued.
+struct Stalling {
+    session: Session,
+    checkpointer: u32,
+    restore: String,
+}
+
+async fn stalling(cluster: &Cluster) -> Stalling {
+    let session = cluster.create_tenant("shop").await;
+    let earlier = cluster.lsn("shop/main").await;
+    session.execute(JOBS).await;
+    let postmaster = compute_of(cluster, "main").await.unwrap().pid;
+    let checkpointer = descendants_called(postmaster, "checkpointer")[0];
+    send_signal(checkpointer, Signal::STOP);
+    let restore = format!("branch restore shop/main --at {earlier} --keep-as before");
+    Stalling { session, checkpointer, restore }
+}
+
+#[tokio::test]
+async fn a_restore_succeeds_after_a_long_wait() {
+    let cluster = Cluster::start().await;
+    let Stalling { session, checkpointer, restore } = stalling(&cluster).await;
+    let go_on = async {
+        until_cut_off(&session).await;
+        // Longer than a transaction is retried for.
+        sleep(Duration::from_secs(11)).await;
+        try_send_signal(checkpointer, Signal::CONT);
+    };
+    tokio::join!(cluster.silt(&restore), go_on);
+    assert_eq!(cluster.connect("shop/before").await.number(COUNT).await, 1000);
+}
+
+#[tokio::test]
+async fn a_kill_ends_the_wait_of_a_restore_which_tells_of_the_loss() {
+    let cluster = Cluster::start().await;
+    let Stalling { session, restore, .. } = stalling(&cluster).await;
+    let kill = async {
+        until_cut_off(&session).await;
+        cluster.silt("compute stop shop/main --kill").await;
+    };
+    let (said, ()) = tokio::join!(cluster.silt(&restore), kill);
+    assert!(said.contains("unlogged"), "{said}");
+    assert!(!cluster.log_of("controller-1").contains("its stop has stalled"));
+}
+
+#[tokio::test]
+async fn a_restore_waits_for_the_save_of_a_stopping_host() {
+    let cluster = Cluster::builder().arguments("--compute-hosts 2").start().await;
+    let Stalling { session, checkpointer, restore } = stalling(&cluster).await;
+    let host = compute_of(&cluster, "main").await.unwrap().host.to_string();
+    send_signal(cluster.pid_of(&host), Signal::INT);
+    until_cut_off(&session).await;
+    sleep(Duration::from_secs(2)).await;
+    let go_on = async {
+        sleep(Duration::from_secs(4)).await;
+        try_send_signal(checkpointer, Signal::CONT);
+    };
+    tokio::join!(cluster.silt(&restore), go_on);
+    assert_eq!(connect_patiently(&cluster, "shop/before").await.number(COUNT).await, 1000);
+}
+
+#[tokio::test]
+async fn a_stopping_host_takes_a_kill() {
+    let cluster = Cluster::builder().arguments("--compute-hosts 2").start().await;
+    let Stalling { session, .. } = stalling(&cluster).await;
+    let host = compute_of(&cluster, "main").await.unwrap().host.to_string();
+    send_signal(cluster.pid_of(&host), Signal::INT);
+    until_cut_off(&session).await;
+    cluster.silt("compute stop shop/main --kill").await;
+    assert_eq!(connect_patiently(&cluster, "shop/main").await.number(COUNT).await, 0);
+}
+
+#[tokio::test]
+async fn another_tenant_gets_the_place_of_a_stalled_stop() {
+    let cluster = Cluster::builder().setting("SILT_COMPUTES_MAX", 2).start().await;
+    drop(cluster.create_tenant("late").await);
+    cluster.silt("compute stop late/main").await;
+    let busy = cluster.create_tenant("busy").await;
+    let Stalling { session, checkpointer, .. } = stalling(&cluster).await;
+    let enter = async {
+        until_cut_off(&session).await;
+        connect_patiently(&cluster, "late/main").await;
+        try_send_signal(checkpointer, Signal::CONT);
+    };
+    tokio::join!(cluster.silt("compute stop shop/main"), enter);
+    assert_eq!(busy.number("select 1").await, 1);
+}
