@@ -134,6 +134,8 @@ fn grants(entry: &Entry) -> String {
 /// that name is a superuser's here.
 fn handover(entry: &Entry) -> Option<String> {
     let object = match &*entry.kind {
+        // `app` has made all else itself.
+        "SCHEMA" if entry.name == "public" && entry.owner == APP_ROLE => "SCHEMA public",
         _ if ["", APP_ROLE, ADMIN_ROLE].contains(&&*entry.owner) => return None,
         "SCHEMA" => &format!("SCHEMA {}", escape_identifier(&entry.name)),
         kind if OWNED.contains(&kind) => {

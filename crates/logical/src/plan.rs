@@ -80,6 +80,8 @@ struct Refresh {
     oid: u32,
     name: String,
     owner: String,
+    /// Forced row security passes over its owner in the source, but not over `app` in the copy.
+    loses_exemption: bool,
     unfilled: Option<String>,
 }
 
@@ -124,8 +126,8 @@ impl Plan {
             && !roles.made.is_empty()
             && plan.steps_of(Phase::MembershipsOfApp).is_empty()
         {
-            let why =
-                "it takes over from admin, or has no part in this database, so it joins every role";
+            let why = "it takes over from admin, has BYPASSRLS, or has no part in this database, \
+                so it joins every role";
             plan.omissions.push(Omission::new("the limits of role app", why));
         }
         Ok(plan)
@@ -177,8 +179,9 @@ impl Plan {
         let made = steps.iter().filter_map(|it| Some(it.entry_of_kind("MATERIALIZED VIEW")?.oid));
         let (made, enter) = (BTreeSet::from_iter(made), self.snapshot.environment.for_queries());
         let leave = steps.iter().find(|it| it.phase == Phase::MembershipsOfApp);
-        let refresh = |Refresh { name, owner, unfilled, .. }| {
-            let mut sql = format!("{enter}REFRESH MATERIALIZED VIEW {name}");
+        let refresh = |Refresh { name, owner, loses_exemption, unfilled, .. }| {
+            let all_rows = if loses_exemption { "SET LOCAL row_security = off;" } else { "" };
+            let mut sql = format!("{enter}{all_rows}REFRESH MATERIALIZED VIEW {name}");
             if let Some(other) = unfilled {
                 let why =
                     escape_literal(&format!("it reads {other}, which has not been populated"));

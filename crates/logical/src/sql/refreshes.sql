@@ -10,9 +10,11 @@ reached (view, read) AS (
     UNION SELECT view, edges.read FROM reached JOIN edges ON reader = reached.read
 )
 SELECT c.oid::int8, format('%I.%I', nspname, c.relname) AS name, pg_get_userbyid(c.relowner) AS owner,
+    c.relowner IN (SELECT oid FROM pg_roles WHERE rolname IN ('app', 'admin') AND (rolsuper OR rolbypassrls))
+        AND EXISTS (SELECT FROM pg_class WHERE relrowsecurity AND relforcerowsecurity) AS loses_exemption,
     min(other.oid::regclass::text) FILTER (WHERE NOT other.relispopulated) AS unfilled
 FROM reached
 JOIN pg_class c ON c.oid = view
 JOIN pg_namespace n ON n.oid = c.relnamespace
 JOIN pg_class other ON other.oid = read AND other.relkind = 'm'
-GROUP BY 1, 2, 3 ORDER BY 1
+GROUP BY 1, 2, 3, 4 ORDER BY 1

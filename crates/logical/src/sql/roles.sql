@@ -23,9 +23,9 @@ grants AS (
 ),
 database AS (SELECT *, datdba IN (SELECT oid FROM roles) AS passes_on FROM pg_database WHERE datname = current_database()),
 -- The source's own `app` ends with just the memberships that it had, if it has a part in this database,
--- and does not take over from `admin`.
+-- is subject to row security, and does not take over what `admin` owns or passes on to it.
 app AS (
-    SELECT oid FROM pg_roles WHERE rolname = 'app' AND NOT rolsuper AND (
+    SELECT oid FROM pg_roles WHERE rolname = 'app' AND NOT (rolsuper OR rolbypassrls) AND (
         EXISTS (
             SELECT FROM pg_shdepend, database d WHERE d.oid IN (dbid, objid)
                 AND refclassid = 'pg_authid'::regclass AND pg_has_role(pg_roles.oid, refobjid, 'member'))
@@ -37,7 +37,12 @@ app AS (
             SELECT tableoid, oid, relowner FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm') AND relpersistence <> 't'
             UNION ALL SELECT tableoid, oid, proowner FROM pg_proc WHERE prosecdef) it(catalog, id, owner)
         WHERE owner = to_regrole('admin') AND id >= 16384
-            AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (catalog, id, 'e')))
+            AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (catalog, id, 'e'))
+    ) AND NOT EXISTS (
+        SELECT FROM (
+            SELECT refobjid FROM pg_shdepend, database d WHERE d.oid IN (dbid, objid)
+            UNION SELECT member FROM pg_auth_members) it(holder)
+        WHERE holder = to_regrole('admin') AND pg_has_role(pg_roles.oid, holder, 'member'))
 )
 SELECT 1 AS turn, 'before_rows' AS phase, format('role %I', rolname) AS what,
     format('CREATE ROLE %I %sINHERIT %sLOGIN %sCREATEDB %sCREATEROLE CONNECTION LIMIT %s %s; GRANT %1$I TO app',

@@ -1,6 +1,7 @@
 //! Imports over SQL, from a server that gives us no more than a hosted one would.
 
 mod answers;
+mod app_role;
 mod contents;
 mod differences;
 mod first_import;

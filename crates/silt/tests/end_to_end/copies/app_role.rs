@@ -1,0 +1,65 @@
+//! Sources that have a role `app` of their own.
+
+use futures::future::join_all;
+use silt_testkit::Cluster;
+
+use super::Hosted;
+
+const NOTES: &str = "create table notes as select generate_series(1, 3) id";
+const GUARD: &str = "alter role reader bypassrls; alter table notes enable row level security;
+    create policy first on notes using (id = 1)";
+
+/// Copies each source, and has `app` find all three notes there.
+async fn app_reads_all_notes(schemas: &[String]) {
+    let cluster = &Cluster::start().await;
+    let rounds = schemas.iter().enumerate().map(async |(round, schema)| {
+        let source = Hosted::with(schema).await;
+        cluster.silt(&format!("tenant import shop-{round} --from {}", source.url())).await;
+        let copy = cluster.connect(&format!("shop-{round}/main")).await;
+        assert_eq!(copy.number("select count(*) from notes").await, 3, "{schema}");
+    });
+    join_all(rounds).await;
+}
+
+#[tokio::test]
+async fn app_may_own_the_public_schema() {
+    let schemas = [
+        "drop schema public; create schema public authorization app",
+        "alter schema public owner to app",
+    ];
+    app_reads_all_notes(&schemas.map(|it| format!("create role app; {it}; set role app; {NOTES}")))
+        .await;
+}
+
+#[tokio::test]
+async fn an_app_with_bypassrls_still_sees_every_row() {
+    let schema = format!("create role app bypassrls; {NOTES}; {GUARD}; grant all on notes to app");
+    app_reads_all_notes(&[schema]).await;
+}
+
+#[tokio::test]
+async fn app_keeps_what_it_had_through_admin() {
+    let roles = "create role admin; create role app in role admin";
+    let grants = [
+        "grant all on notes to admin",
+        "create role staff role admin; grant all on notes to staff",
+    ];
+    app_reads_all_notes(&grants.map(|it| format!("{roles}; {NOTES}; {it}"))).await;
+}
+
+#[tokio::test]
+async fn a_materialized_view_that_row_security_would_thin_stops_the_copy() {
+    let cluster = &Cluster::start().await;
+    let rounds = ["app", "admin"].map(async |owner| {
+        let schema = format!(
+            "create role {owner} superuser; set role {owner}; {NOTES}; {GUARD};
+            alter table notes force row level security; create materialized view kept as table notes"
+        );
+        let source = Hosted::with(&schema).await;
+        let import = format!("tenant import {owner} --from {}", source.url());
+        let refusal = cluster.try_silt(&import).await.failure();
+        let (_, fatal) = refusal.split_once("nothing was copied").expect(&refusal);
+        assert!(fatal.contains("the rows of public.kept"), "{refusal}");
+    });
+    join_all(rounds).await;
+}
