@@ -52,8 +52,18 @@ pub fn split_keys(steps: &mut Vec<Step>, keys: Vec<Key>) {
     steps.extend(builds);
 }
 
-/// The indexes whose OIDs are in `early` are made before their rows.
-pub fn schema_steps(mut entries: Vec<Entry>, early: &[u32]) -> Vec<Step> {
+/// An index whose functions may look up rows and names as they run, so it waits for every table.
+/// From 17 on, Postgres builds it with a search path of its own, which only a function's overrides.
+#[derive(Deserialize)]
+pub struct LateIndex {
+    oid: u32,
+    /// Gives those functions the session's search path.
+    pin: String,
+    unpin: String,
+}
+
+pub fn schema_steps(mut entries: Vec<Entry>, late: &[LateIndex]) -> Vec<Step> {
+    let late = HashMap::<_, _>::from_iter(late.iter().map(|it| (it.oid, it)));
     let preamble = entries.extract_if(.., |it| PREAMBLE.contains(&&*it.kind));
     let preamble = HashSet::<_>::from_iter(preamble.map(|it| it.id));
     entries.retain(|it| !it.create.is_empty() && !it.needs.iter().any(|id| preamble.contains(id)));
@@ -67,7 +77,7 @@ pub fn schema_steps(mut entries: Vec<Entry>, early: &[u32]) -> Vec<Step> {
             ("ACL", ..) if entry.schema.is_empty() => Phase::SchemaPrivileges,
             ("ACL" | "DEFAULT ACL", ..) => Phase::Privileges,
             (_, Section::PreData, _) => Phase::BeforeRows,
-            ("INDEX", _, Some(_)) if early.contains(&entry.oid) => Phase::BeforeRows,
+            ("INDEX", ..) if late.contains_key(&entry.oid) => Phase::AfterIndexes,
             // It reaches the table's children, which may still be loading.
             ("CONSTRAINT", ..) if entry.create.contains(" NOT VALID;") => Phase::AfterIndexes,
             ("CONSTRAINT", _, Some(table)) => Phase::Constraint(table),
@@ -90,6 +100,10 @@ pub fn schema_steps(mut entries: Vec<Entry>, early: &[u32]) -> Vec<Step> {
         let (open, close) = is_first.then(|| open_schema(schema)).unzip();
         let create = match &*entry.kind {
             "ACL" => grants(&entry),
+            "INDEX" => match late.get(&entry.oid) {
+                Some(LateIndex { pin, unpin, .. }) => format!("{pin}{}{unpin}", entry.create),
+                None => entry.create.clone(),
+            },
             // Its script may set a path for the whole session.
             "EXTENSION" => format!("{}SET search_path = ''", entry.create),
             "DEFAULT ACL" => (entry.create)

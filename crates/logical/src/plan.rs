@@ -11,16 +11,15 @@ use silt_postgres::image::{ADMIN_ROLE, APP_ROLE, FORMER_SUPERUSERS};
 use crate::archive::Entry;
 use crate::comparison::{ObjectId, Objects};
 use crate::database::Database;
-use crate::definitions::{Key, schema_steps, split_keys};
+use crate::definitions::{Key, LateIndex, schema_steps, split_keys};
 use crate::masking::Masking;
 use crate::printable;
 use crate::rows::LargeObject;
 use crate::snapshot::Snapshot;
 use crate::step::{Phase, Step};
 
-/// From this version on, Postgres builds an index with a search path of its own, though it adds a
-/// row to one with the session's.
-const BUILDS_WITHOUT_PATH: u32 = 17;
+/// What `pg_dump` writes definitions for.
+const EMPTY_PATH: &str = "SET LOCAL search_path = '';";
 /// The kinds whose statements run the source's functions.
 const COMPUTING: [&str; 6] =
     ["CHECK CONSTRAINT", "CONSTRAINT", "FK CONSTRAINT", "INDEX", "INDEX ATTACH", "TABLE ATTACH"];
@@ -71,8 +70,7 @@ pub struct Plan {
 struct Particulars {
     /// The schema and name of each partition that is being detached, and of its indexes.
     detached: Vec<[String; 2]>,
-    /// The indexes whose functions look names up as they run.
-    path_dependent: Vec<u32>,
+    late_indexes: Vec<LateIndex>,
 }
 
 #[derive(Deserialize)]
@@ -145,13 +143,12 @@ impl Plan {
             source.row::<Particulars>(include_str!("sql/particulars.sql")),
         )?;
         self.snapshot.check_schemas_unchanged().await?;
-        let Particulars { detached, mut path_dependent } = particulars;
+        let Particulars { detached, late_indexes } = particulars;
         entries.retain(|it| {
             !it.kind.ends_with(" ATTACH")
                 || !detached.contains(&[it.schema.clone(), it.name.clone()])
         });
-        path_dependent.retain(|_| self.version.major() >= BUILDS_WITHOUT_PATH);
-        steps.extend(schema_steps(entries, &path_dependent));
+        steps.extend(schema_steps(entries, &late_indexes));
         split_keys(&mut steps, keys);
         let enter = environment.for_loading();
         for step in steps.iter_mut().filter(|it| it.entry.as_ref().is_some_and(computes)) {
@@ -173,6 +170,17 @@ impl Plan {
         self.strays.extend(strays);
         self.steps = self.read_steps().await?;
         self.vouch_for(&self.trusted.clone()).await
+    }
+
+    /// Has the definition of `oid` read without the source's search path, on which a later overload
+    /// may hide what is built in. Returns false if that changes nothing.
+    pub(crate) fn read_without_path(&mut self, oid: u32) -> bool {
+        self.steps.iter_mut().any(|Step { entry, sql, .. }| {
+            let entry = entry.as_ref().filter(|it| it.oid == oid && computes(it));
+            let start = entry.and_then(|it| sql.find(&it.create));
+            let start = start.filter(|at| !sql[..*at].ends_with(EMPTY_PATH));
+            start.inspect(|at| sql.insert_str(*at, EMPTY_PATH)).is_some()
+        })
     }
 
     fn refreshes(&self, views: Vec<Refresh>, steps: &[Step]) -> Vec<Step> {

@@ -61,6 +61,7 @@ impl Plan {
             return self.adopt(found.strays).await.and(Ok(false));
         }
         if !found.rebound.is_empty() {
+            found.rebound.retain(|(oid, _)| !self.read_without_path(*oid));
             self.barred.extend(found.rebound);
             return Ok(false);
         }

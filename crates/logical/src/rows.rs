@@ -97,12 +97,15 @@ impl Plan {
             true => format!("COPY {into} FROM STDIN"),
             false => format!("COPY {into} ({columns}) FROM STDIN {options}"),
         };
-        // As when Postgres builds an index, `$user` in the search path means the table's owner.
+        // As when Postgres builds an index, `$user` in the search path means the table's owner. That role
+        // has no grants yet, so `app` writes.
         let prepare = format!(
-            "BEGIN; SELECT set_config('role', pg_get_userbyid(relowner), true)
-            FROM pg_class WHERE oid = {}::regclass; {}",
-            escape_literal(into),
-            self.snapshot.environment.for_loading()
+            "BEGIN; {}SELECT pg_catalog.set_config('search_path', pg_catalog.replace(
+                pg_catalog.replace(pg_catalog.current_setting('search_path'), '\"$user\"', '$user'),
+                '$user', relowner::pg_catalog.regrole::pg_catalog.text), true)
+            FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) {}::pg_catalog.regclass",
+            self.snapshot.environment.for_loading(),
+            escape_literal(into)
         );
         let begin = self.snapshot.begin_reading(&table.name) + "; SET LOCAL enable_seqscan = off";
 

@@ -93,15 +93,19 @@ impl Snapshot {
     }
 
     /// Must follow the reading of definitions, since Postgres prints those with the present names of
-    /// schemas. A row's `xmin` shows even a change that was undone.
+    /// schemas, and without the arguments of a function that is gone. A row's `xmin` shows even a
+    /// change that was undone.
     pub(crate) async fn check_schemas_unchanged(&self) -> Result<()> {
         #[derive(Deserialize, PartialEq, Eq, Hash)]
         struct Version {
-            nspname: String,
-            xmin: String,
+            what: String,
+            version: String,
         }
-        let query =
-            "SELECT nspname, xmin::text FROM pg_namespace WHERE nspname !~ '^pg_' ORDER BY 1";
+        let query = "SELECT 'schema ' || nspname AS what, xmin::text AS version
+            FROM pg_namespace WHERE nspname !~ '^pg_'
+            UNION ALL SELECT 'function ' || proname, p.oid::text
+            FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+            WHERE nspname !~ '^pg_' ORDER BY 1";
         let (then, mut outside) =
             tokio::try_join!(self.session.rows::<Version>(query), self.another_session())?;
         outside.begin().await?;
@@ -110,8 +114,8 @@ impl Snapshot {
         match then.iter().find(|it| !now.contains(it)) {
             None => Ok(()),
             Some(changed) => Err(Error::conflict(format_args!(
-                "the schema {} was changed meanwhile; try again",
-                printable(&changed.nspname)
+                "the {} was changed meanwhile; try again",
+                printable(&changed.what)
             ))),
         }
     }

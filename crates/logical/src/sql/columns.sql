@@ -25,6 +25,7 @@ attributes AS (
                 AND partdefid = 0 AND attnum = partattrs[0]) AS picks_partition
     FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
     WHERE relkind IN ('r', 'p') AND c.oid >= 16384 AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+        AND relpersistence <> 't'
 ),
 facts AS (
     SELECT root, attname, bool_or(is_required) AS is_required, bool_or(is_unique) AS is_unique,

@@ -4,6 +4,6 @@ SELECT k.oid::int8, pg_get_indexdef(conindid) AS build,
         CASE contype WHEN 'p' THEN 'PRIMARY KEY' ELSE 'UNIQUE' END,
         CASE WHEN condeferrable THEN 'DEFERRABLE' END, CASE WHEN condeferred THEN 'INITIALLY DEFERRED' END) AS adopt
 FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid JOIN pg_index ON indexrelid = conindid
-WHERE contype IN ('p', 'u') AND relkind = 'r' AND c.oid >= 16384
+WHERE contype IN ('p', 'u') AND relkind = 'r' AND relpersistence <> 't' AND c.oid >= 16384
     -- These take more than the two statements.
     AND NOT (indisclustered OR indisreplident OR indisexclusion)

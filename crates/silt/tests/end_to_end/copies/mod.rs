@@ -5,6 +5,7 @@ mod app_role;
 mod contents;
 mod differences;
 mod first_import;
+mod loading;
 mod masking;
 mod parts;
 mod poolers;

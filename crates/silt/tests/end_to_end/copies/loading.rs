@@ -1,0 +1,85 @@
+//! What a source's functions find during a load, and objects that go while it is planned.
+
+use silt_testkit::{Cluster, Session, until};
+
+use super::Hosted;
+
+#[tokio::test]
+async fn the_functions_of_an_index_find_all_rows_and_the_search_path() {
+    let schema = "create extension citext; create table nodes (id int, parent int, name citext);
+        insert into nodes select n, 5000, 'leaf' from generate_series(1, 1500) n;
+        insert into nodes values (5000, null, 'TOP');
+        create function name_of(int) returns text immutable language sql
+            as 'select name::text from public.nodes where id = $1';
+        create function is_top(citext) returns bool immutable language plpgsql
+            as $$ begin return $1 = 'top'; end $$;
+        create function inlined(int) returns int language sql as 'select $1 + 1';
+        create function own_path(int) returns int immutable set search_path = public return $1;
+        create index on nodes (name_of(parent)); create table tags as table nodes;
+        create index on tags (own_path(id)); create index on tags (inlined(id)) where is_top(name)";
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    cluster.silt(&source.import("--postgres 17")).await;
+    let copy = cluster.connect("shop/main").await;
+    copy.execute("set enable_seqscan = off; set jit = off").await;
+    assert_eq!(copy.number("select count(*) from nodes where name_of(parent) = 'TOP'").await, 1500);
+    assert_eq!(copy.number("select count(*) from tags where is_top(name)").await, 1);
+    let functions = "select proname, provolatile, proconfig from pg_proc
+        where proname in ('name_of', 'is_top', 'inlined', 'own_path') order by 1";
+    assert_eq!(copy.rows(functions).await, source.superuser.rows(functions).await);
+}
+
+#[tokio::test]
+async fn a_check_finds_its_owners_schema_and_may_read_the_table_of_another_role() {
+    let schema = "create role clerk; create schema authorization clerk;
+        create table banned (code text); grant select on banned to clerk;
+        create function clerk.tidy(text) returns text return upper($1);
+        create function is_allowed(text) returns bool stable language plpgsql
+            as 'begin return tidy($1) not in (table banned); end';
+        set role clerk; create table prices (code text check (is_allowed(code)));
+        insert into prices values ('usd')";
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    cluster.silt(&source.import("")).await;
+    assert_eq!(cluster.connect("shop/main").await.value("table clerk.prices").await, "usd");
+}
+
+#[tokio::test]
+async fn definitions_keep_an_operator_that_a_later_extension_hides() {
+    let schema =
+        "create table posts (tags int[], is_new bool generated always as (tags && array[1]) stored);
+        create index on posts (is_new) where tags && array[1];
+        insert into posts values ('{1}'); create extension intarray";
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    cluster.silt(&source.import("")).await;
+    assert_eq!(cluster.connect("shop/main").await.value("table posts").await, "{1}|t");
+}
+
+/// Commits `change` after an import has its snapshot, and before it reads definitions.
+/// Returns the import's exit code and what it said.
+async fn import_across(schema: &str, change: &str) -> (Option<i32>, String) {
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    let watcher = Session::connect(&source.url()).await;
+    source.superuser.execute("begin; lock pg_largeobject_metadata").await;
+    let meanwhile = async {
+        let waiting = "select count(*) from pg_locks where not granted";
+        until("the import waits", async || watcher.number(waiting).await > 0).await;
+        source.superuser.execute(&format!("{change}; commit")).await;
+    };
+    let import = source.import("");
+    let (said, ()) = tokio::join!(cluster.try_silt(&import), meanwhile);
+    (said.code, said.stderr)
+}
+
+#[tokio::test]
+async fn temporary_objects_may_go_during_a_copy() {
+    let schema = "create temporary table scratch (id int primary key);
+        create function pg_temp.one() returns int return 1";
+    let (code, said) = import_across(schema, "discard temp").await;
+    assert_eq!(code, Some(0), "{said}");
+}
+
+#[tokio::test]
+async fn a_function_that_is_made_anew_meanwhile_fails_the_copy() {
+    let create = "create function one() returns int language sql as 'select 1'";
+    let (code, said) = import_across(create, &format!("drop function one; {create}")).await;
+    assert!(code != Some(0) && said.contains("function one was changed meanwhile"), "{said}");
+}
