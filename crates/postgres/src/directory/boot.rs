@@ -198,10 +198,6 @@ impl Snapshot {
                 settings.push((name, count.div_ceil(prepared).to_string()));
             }
         }
-        if self.origins.count() > 0 {
-            let slots = self.origins.count().max(settings::ORIGINS_MIN);
-            settings.push((settings::origin_slots(self.control.version), slots.to_string()));
-        }
         if self.control.parameters.tracks_commit_times {
             settings.push(("track_commit_timestamp", "on".into()));
         }
@@ -244,9 +240,6 @@ impl Snapshot {
             let name = path::prepared_name(key.object, self.next_xid, version);
             SmallFile::new(format!("{}/{name}", path::PREPARED), state.clone())
         }));
-        if self.origins.count() > 0 {
-            files.push(SmallFile::new(path::ORIGINS_FILE, self.origins.file()));
-        }
         files
     }
 

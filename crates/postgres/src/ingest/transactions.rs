@@ -6,7 +6,7 @@ use super::{Before, Output};
 use crate::slru::{Outcome, Patches, Slru};
 use crate::state::{
     self, ClockSteps, CommitTime, CommitTimeSpan, Control, Counters, Item, LatestCommit, Misdating,
-    NextXid, Origins, Parameters, Running, follows,
+    NextXid, Parameters, Running, follows,
 };
 use crate::wal::checkpoint::Checkpoint;
 use crate::wal::effect::{Effect, Ending, TransactionEffect};
@@ -20,33 +20,21 @@ pub struct Transactions {
     clock_steps: ClockSteps,
     misdating: Misdating,
     running: Option<Running>,
-    origins: Origins,
 }
 
 impl Transactions {
     pub async fn read(&Before { store, at }: &Before<'_, impl Store>) -> Result<Self> {
-        let (control, counters, next_xid, latest_commit, clock_steps, misdating, running, origins) =
-            futures::try_join!(
-                state::read(store, at),
-                state::read(store, at),
-                state::read(store, at),
-                state::read(store, at),
-                state::read(store, at),
-                state::read_if_present(store, at),
-                state::read_if_present(store, at),
-                state::read_if_present(store, at)
-            )?;
-        let (misdating, origins) = (misdating.unwrap_or_default(), origins.unwrap_or_default());
-        Ok(Self {
-            control,
-            counters,
-            next_xid,
-            latest_commit,
-            clock_steps,
-            misdating,
-            running,
-            origins,
-        })
+        let (control, counters, next_xid, latest_commit, clock_steps, misdating, running) = futures::try_join!(
+            state::read(store, at),
+            state::read(store, at),
+            state::read(store, at),
+            state::read(store, at),
+            state::read(store, at),
+            state::read_if_present(store, at),
+            state::read_if_present(store, at)
+        )?;
+        let misdating = misdating.unwrap_or_default();
+        Ok(Self { control, counters, next_xid, latest_commit, clock_steps, misdating, running })
     }
 
     /// Applies one record, which transaction `xid` wrote and which ends at `end`.
@@ -61,9 +49,6 @@ impl Transactions {
             {
                 self.note_commit_time(ending, next_xid);
                 self.latest_commit.last_end = Some(end);
-            }
-            if effect.origin_progress().is_some_and(|(origin, it)| self.origins.apply(origin, it)) {
-                output.write(Origins::KEY, Value::Image(self.origins.encode()));
             }
             if self.control != control {
                 output.item(&self.control);
@@ -89,7 +74,7 @@ impl Transactions {
     fn apply_effect(&mut self, effect: &TransactionEffect, output: &mut Output) {
         match *effect {
             TransactionEffect::End(ref ending) => self.end(ending, output),
-            TransactionEffect::Prepare { xid, subtransactions, state, .. } => {
+            TransactionEffect::Prepare { xid, subtransactions, state } => {
                 self.next_xid.pass(xid);
                 for xid in subtransactions {
                     self.next_xid.pass(u32::from_le_bytes(*xid));
@@ -129,7 +114,6 @@ impl Transactions {
                 let running = self.running.insert(Running::new(xids, next, self.next_xid));
                 output.write(Running::KEY, Value::Image(running.encode()));
             }
-            TransactionEffect::Origin(..) => {}
             TransactionEffect::NextOid(oid) => self.counters.next_oid = oid,
             TransactionEffect::Parameters(parameters) => self.set_parameters(parameters, output),
         }

@@ -37,11 +37,8 @@ impl<'a> Effect<'a> {
             Standby => {
                 TransactionEffect::decode_standby(record).map_or(Self::None, Self::Transactions)
             }
-            ReplicationOrigin => {
-                TransactionEffect::decode_origin(record).map_or(Self::None, Self::Transactions)
-            }
-            // Nothing on a branch can decode the log.
-            LogicalMessage => Self::None,
+            // These serve logical replication, whose state Silt does not keep.
+            ReplicationOrigin | LogicalMessage => Self::None,
             Storage | Database | Tablespace | RelationMap => {
                 Self::Files(FileEffect::decode(record)?)
             }

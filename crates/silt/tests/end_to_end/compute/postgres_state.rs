@@ -178,43 +178,6 @@ async fn a_branch_starts_with_as_many_prepared_locks_as_postgres_has_granted() {
     restarted(&cluster, "shop/main").await.execute("COMMIT PREPARED 'greedy'").await;
 }
 
-#[tokio::test]
-async fn replication_origins_keep_their_progress() {
-    const PROGRESS: &str =
-        "SELECT external_id, remote_lsn FROM pg_replication_origin_status ORDER BY 1";
-    let cluster = Cluster::start().await;
-    cluster.silt("tenant create shop").await;
-    let admin = cluster.connect("shop/main --admin").await;
-    for (name, ending) in [
-        ("committed", "COMMIT"),
-        ("dropped", "COMMIT"),
-        ("prepared", "PREPARE TRANSACTION 'p'"),
-        ("rewound", "COMMIT"),
-    ] {
-        admin.execute(&format!("SELECT pg_replication_origin_create('{name}')")).await;
-        admin.execute(&format!("SELECT pg_replication_origin_session_setup('{name}')")).await;
-        admin
-            .execute("BEGIN; SELECT pg_replication_origin_xact_setup('1/5', now()), lo_create(0)")
-            .await;
-        admin.execute(ending).await;
-        admin.execute("SELECT pg_replication_origin_session_reset()").await;
-    }
-    admin.execute("SELECT pg_replication_origin_advance('rewound', '0/3')").await;
-    admin.execute("SELECT pg_replication_origin_drop('dropped')").await;
-
-    let expected = ["committed|1/5", "prepared|1/5", "rewound|0/3"];
-    assert_eq!(admin.rows(PROGRESS).await, expected);
-    for (step, branch) in [
-        ("branch create shop/fork", "fork"),
-        ("compute stop shop/main", "main"),
-        ("compute stop shop/main --kill", "main"),
-    ] {
-        cluster.silt(step).await;
-        let admin = cluster.connect(&format!("shop/{branch} --admin")).await;
-        assert_eq!(admin.rows(PROGRESS).await, expected, "after {step}");
-    }
-}
-
 /// An extension may have changed it since its own record.
 #[tokio::test]
 async fn every_init_page_is_logged_as_its_transaction_commits() {
