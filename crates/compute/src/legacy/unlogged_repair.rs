@@ -118,7 +118,8 @@ async fn rebuild(session: &AdminSession, index: u32, budget: &mut u64) -> Result
         return Err(Error::conflict("its functions may depend on the search path"));
     }
     let left = budget.checked_sub(column::<i64>(&row, 0)?.unsigned_abs());
-    let left = left.or(column::<bool>(&row, 2)?.then_some(0));
+    // A constraint's index that does not fit is rebuilt anyway, and leaves the others their share.
+    let left = left.or(column::<bool>(&row, 2)?.then_some(*budget));
     let left = left.ok_or_else(|| Error::busy("it would crowd the scratch"))?;
     query(session, &about(REBUILD, index)).await?;
     *budget = left;

@@ -121,6 +121,24 @@ async fn no_constraint_rests_on_one_that_may_miss_rows() {
 }
 
 #[tokio::test]
+async fn a_large_one_of_a_constraint_leaves_the_others_their_share() {
+    let builder = Cluster::builder().setting("SILT_SCRATCH_LIMIT", "64MiB");
+    let cluster = builder.setting("SILT_PLANTED_BUG", "stops-of-0.2").start().await;
+    cluster.silt("tenant create shop").await;
+    let session = connect(&cluster, "main").await;
+    for step in [
+        "create unlogged table seats (n int, exclude using hash (n with =) with (fillfactor = 10))",
+        "insert into seats select generate_series(1, 90000)",
+        SET_UP,
+    ] {
+        session.execute(step).await;
+    }
+    assert!(session.number("select pg_indexes_size('seats')").await > 16 << 20);
+    restart_host(&cluster, "").await;
+    assert_eq!(connect(&cluster, "main").await.rows(INVALID).await, [""; 0]);
+}
+
+#[tokio::test]
 async fn a_rebuild_that_ends_its_session_locks_nobody_out() {
     let (cluster, _) = saved_by_0_2(
         "create function talk() returns bool immutable language sql as 'select true';
