@@ -20,3 +20,5 @@ A stop saves the pages and frees the room. Refusing the first write of each bloc
 A stop still fails if the file system itself is full.
 
 **Tests.** `compute/full_scratch.rs`, `a_longer_length_is_growth_too`, `a_compute_whose_limit_leaves_no_room_for_a_dirty_buffer_stops_beyond_that_limit`.
+
+**Open.** A model's review of this fix saw the scratch stay full until a stop. After one large update, other sessions' inserts and a `TRUNCATE` failed; after many small ones, reads did too. No rows were lost.
