@@ -31,7 +31,7 @@ impl Branches {
             transaction.prefetch(Slot::at(branch.timeline, None)).await?;
             let slots = self.rows.all(Slot::of(branch.timeline)).await?;
             let (timeline, is_changing) = (branch.timeline_ref(), branch.change.is_some());
-            transaction.put(&Branch { stops: branch.stops.wrapping_add(1), ..branch });
+            transaction.touch(&Branch { stops: branch.stops.wrapping_add(1), ..branch });
             Ok(Continue((timeline, slots, is_changing)))
         });
         let (timeline, slots, is_changing) = match begin.await? {

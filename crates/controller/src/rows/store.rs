@@ -280,7 +280,7 @@ impl Transaction {
         self.mark(Unconfirmed::of_settings(&row.key().0));
     }
 
-    /// Puts back a row as it was read, so that others who have read it run again. That is no change.
+    /// Puts back a row with no change that needs confirming. Others who have read it run again.
     pub fn touch(&self, row: &impl Row) {
         self.inner.put(row.key().0, encode_for_cluster(row));
     }
