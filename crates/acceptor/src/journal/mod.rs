@@ -71,6 +71,8 @@ pub struct Journal {
     head: Arc<dyn File>,
     end: Position,
     sealed: bool,
+    /// The batch that the last process may have been syncing when it ended.
+    pub unfinished: Option<Address>,
 }
 
 impl Journal {
@@ -82,9 +84,9 @@ impl Journal {
         from: Position,
         visit: impl FnMut(Span, &[u8]) -> Result<()>,
     ) -> Result<Self> {
-        let end = replay::replay(&segments, from, visit)?;
+        let (end, unfinished) = replay::replay(&segments, from, visit)?;
         let head = segments.enter(end.address.segment)?;
-        Ok(Self { segments, head, end, sealed: false })
+        Ok(Self { segments, head, end, sealed: false, unfinished })
     }
 
     pub fn end(&self) -> Position {

@@ -5,14 +5,15 @@ use silt_base::{Error, Result, checksum, planted};
 use super::format::{HEADER_BYTES, Header, MAGIC, entries};
 use super::{Address, Position, Segments, Span};
 
-/// Shows `visit` the entries of every whole batch from `end` on, and returns where they end.
+/// Shows `visit` the entries of every whole batch from `end` on, and returns where they end. It also
+/// returns where the last begins, unless something after it shows that its sync had ended.
 pub(super) fn replay(
     segments: &Segments,
     mut end: Position,
     mut visit: impl FnMut(Span, &[u8]) -> Result<()>,
-) -> Result<Position> {
+) -> Result<(Position, Option<Address>)> {
     let secret = segments.layout().secret;
-    let first = end.address;
+    let (first, mut unfinished) = (end.address, None);
     segments.file(first.segment)?;
     for segment in segments.numbers().into_iter().filter(|&number| number >= first.segment) {
         let bytes = segments.read_whole(segment)?;
@@ -23,11 +24,13 @@ pub(super) fn replay(
                 let (span, entry) = entry?;
                 visit(span, entry)?;
             }
+            unfinished = Some(address);
             address.offset += batch.len() as u32;
             end = Position { address, sequence: end.sequence + 1 };
         }
-        let later =
-            headers_from(&bytes, secret, address).any(|found| found.sequence > end.sequence);
+        let newest = headers_from(&bytes, secret, address).map(|found| found.sequence).max();
+        unfinished.take_if(|_| newest == Some(end.sequence));
+        let later = newest > Some(end.sequence);
         if later && !planted::is_on("damage-passes-for-a-torn-tail") {
             return Err(Error::damaged(format_args!(
                 "batch {} of the journal was synced but cannot be read at {:?}",
@@ -35,7 +38,7 @@ pub(super) fn replay(
             )));
         }
     }
-    Ok(end)
+    Ok((end, unfinished))
 }
 
 fn whole_batch(segment: &[u8], secret: u64, address: Address, sequence: u64) -> Option<&[u8]> {

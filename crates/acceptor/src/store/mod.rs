@@ -38,7 +38,6 @@ pub use clock::Now;
 use clock::StampClock;
 pub use committer::{Answer, Committer, Task};
 use enrolment::Standing;
-use entry::Entry;
 pub use identity::{Identity, MarkKey, is_same_stretch};
 pub use index::TOMBSTONE_LIFE;
 use index::{Index, Summary};
@@ -61,7 +60,7 @@ use tokio::sync::watch;
 
 use crate::UptimeClock;
 use crate::disk::Disk;
-use crate::journal::{Journal, Layout, Segments};
+use crate::journal::{Layout, Segments};
 
 /// Names a timeline's log. The tenant is part of the name, so no request can reach another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -179,11 +178,9 @@ impl Store {
         let catalog_witness = CatalogWitness::new(disk.clone());
         let (index, segments) =
             (Arc::new(index), Arc::new(Segments::open(disk.clone(), summary.layout)?));
-        let (opened, checkpoint) = (Instant::now(), summary.position);
+        let opened = Instant::now();
         let mut tables = Tables::load(index.clone(), summary, opened)?;
-        let journal = Journal::open(segments.clone(), checkpoint, |span, bytes| {
-            tables.apply(Entry::decode(bytes)?, span, opened)
-        })?;
+        let (journal, unfinished) = restamping::replay(&segments, &mut tables, opened)?;
         let first_sequence = tables.summary.identity.first_sequence_at(unix_time);
         let mut store = Self {
             clock: StampClock::default(),
@@ -210,7 +207,8 @@ impl Store {
             store.standing.note_belonging();
         }
         let store = Arc::new(store);
-        let committer = Committer::start(store.clone(), journal, first_sequence)?;
+        let mut committer = Committer::start(store.clone(), journal, first_sequence)?;
+        committer.forget_stamps(unfinished, opened)?;
         Ok((store.clone(), committer, Reclaimer::new(store, unix_time)))
     }
 

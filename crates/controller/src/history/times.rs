@@ -23,7 +23,22 @@ impl History {
         timeline: &Timeline,
         time: Timestamp,
     ) -> Result<Point> {
-        Box::pin(self.until_past(time)).await?;
+        let Err(future) = Box::pin(self.until_past(time)).await else {
+            return self.point_in_every_passage(transaction, timeline, time).await;
+        };
+        // The acceptors' clocks may have gone back, and that refusal can offer an LSN.
+        if time <= Timestamp::now() {
+            Box::pin(self.point_in_every_passage(transaction, timeline, time)).await?;
+        }
+        Err(future)
+    }
+
+    async fn point_in_every_passage(
+        &self,
+        transaction: &Transaction,
+        timeline: &Timeline,
+        time: Timestamp,
+    ) -> Result<Point> {
         let dated = |time| Box::pin(self.point_dated(transaction, timeline, time));
         let point = dated(time).await?;
         // Only now, so that the clocks are compared after every commit that was searched.

@@ -44,6 +44,23 @@ fn stamps_outlive_the_rewriting_of_their_segment_and_a_power_cut() {
     assert_eq!(bench.lose_power().locate(quiet, START, usize::MAX).stamps(), stamps);
 }
 
+#[test]
+fn an_append_loses_its_stamp_if_its_process_ends_before_its_sync_is_seen_to() {
+    for has_rested in [false, true] {
+        let (mut bench, id) = (Bench::new(), log_id(0));
+        bench.elect(id, START).unwrap();
+        (0..2).for_each(|_| drop(bench.append(id, 100).unwrap()));
+        if has_rested {
+            bench.committer.rest().unwrap();
+        }
+        let bench = bench.restart().lose_power();
+        let stamps = bench.locate(id, START, usize::MAX).stamps();
+        let unknown = Vec::from_iter(stamps.iter().map(|it| it.arrival == Arrival::Unknown));
+        assert_eq!(unknown, [false, !has_rested]);
+        assert_eq!(bench.log(id).unwrap(), log_of(Term(1), START, 200));
+    }
+}
+
 /// WAL that is never committed cannot be moved away, and its limit counts only its own bytes.
 #[test]
 fn a_writer_that_appends_single_bytes_fills_no_disk_with_stamps() {
