@@ -15,8 +15,7 @@ BEGIN
         UPDATE pg_authid
         SET rolname = CASE WHEN to_regrole('admin') IS NULL THEN 'admin' ELSE 'first_admin' END
         WHERE oid = 10;
-        -- Row security never applied to its views and functions.
-        EXECUTE format('CREATE ROLE %I LOGIN %s', former, CASE WHEN former <> 'app' THEN 'BYPASSRLS' END);
+        EXECUTE format('CREATE ROLE %I LOGIN', former);
         UPDATE pg_db_role_setting SET setrole = (SELECT oid FROM pg_authid WHERE rolname = former)
         WHERE setrole = 10;
     END IF;

@@ -1,7 +1,7 @@
 -- Passes on what superusers own in one database: the first superuser's to its heir, and the
 -- others' to `app`. Functions in untrusted languages stay with superusers, and so do the members of
--- extensions, except for tables and views: those run code as their owner. Row security applies
--- to `app`, so an import gives the views and `SECURITY DEFINER` functions to a role of their own instead.
+-- extensions, except for tables and views: those run code as their owner. Forced row security
+-- applies to `app`, so there an import gives views and `SECURITY DEFINER` functions a role of their own.
 DO $$
 DECLARE
     first_heir name :=
@@ -35,6 +35,7 @@ BEGIN
                 ELSE type END AS type, identity, id,
             CASE WHEN NOT is_import THEN 'app'
                 WHEN owner = 10 AND first_heir <> 'app' THEN first_heir
+                WHEN NOT EXISTS (SELECT FROM pg_class WHERE relforcerowsecurity) THEN 'app'
                 WHEN type IN ('view', 'materialized view')
                     OR (catalog, id) IN (SELECT tableoid, oid FROM pg_proc WHERE prosecdef) THEN 'silt_definer'
                 ELSE 'app' END AS heir

@@ -1,4 +1,5 @@
--- The default privileges and the policies of the first superuser go with its name, to its heir.
+-- The default privileges of the first superuser go with its name, to its heir. Its policies do not,
+-- since `app` would inherit them.
 DO $$
 DECLARE
     heir oid := (SELECT oid FROM pg_authid WHERE rolname <> 'app'
@@ -7,6 +8,10 @@ DECLARE
     item record;
 BEGIN
     IF heir IS NULL THEN RETURN; END IF;
+    -- Row security never applied to its views and functions.
+    IF EXISTS (SELECT FROM pg_class WHERE relrowsecurity) THEN
+        EXECUTE format('ALTER ROLE %s BYPASSRLS', heir::regrole);
+    END IF;
     FOR defaults IN
         SELECT format('ALTER DEFAULT PRIVILEGES FOR ROLE %s%s', role::regrole,
                 ' IN SCHEMA ' || nullif(defaclnamespace, 0)::regnamespace) AS command,
@@ -28,11 +33,5 @@ BEGIN
             EXECUTE format(item.form, defaults.command, item.privilege_type, defaults.kind, CASE item.grantee
                 WHEN 0 THEN 'PUBLIC' WHEN 10 THEN defaults.role::regrole::text ELSE item.grantee::regrole::text END);
         END LOOP;
-    END LOOP;
-    FOR item IN SELECT polname, polrelid, polroles FROM pg_policy WHERE 10::oid = ANY (polroles) LOOP
-        EXECUTE format('ALTER POLICY %I ON %s TO %s', item.polname, item.polrelid::regclass,
-            array_to_string(array_replace(item.polroles, 10::oid, heir)::regrole[], ', '));
-        -- One transaction could not lock them all.
-        COMMIT;
     END LOOP;
 END $$;

@@ -88,7 +88,8 @@ async fn what_superusers_made_answers_as_it_did() {
         CREATE SCHEMA apps AUTHORIZATION app CREATE TABLE notes (n int);
         INSERT INTO own.notes VALUES (1), (2); INSERT INTO apps.notes VALUES (4);
         ALTER TABLE own.notes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
-        ALTER TABLE apps.notes ENABLE ROW LEVEL SECURITY;
+        ALTER TABLE apps.notes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE POLICY every ON apps.notes TO postgres USING (true);
         CREATE POLICY few ON own.notes TO postgres, web USING (n = 1);
         ALTER ROLE postgres SET timezone = 'Asia/Tokyo';
         ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO web WITH GRANT OPTION;
@@ -100,12 +101,11 @@ async fn what_superusers_made_answers_as_it_did() {
             AS 'INSERT INTO own.notes VALUES (8) RETURNING n';
         CREATE VIEW seconds AS TABLE own.notes UNION ALL TABLE every;
         ALTER VIEW seconds OWNER TO second";
-    const QUESTIONS: [&str; 7] = [
+    const QUESTIONS: [&str; 6] = [
         "SELECT note()",
         "SELECT sum(n) FROM every",
         "SELECT sum(n) FROM seconds",
         "TABLE later",
-        "SELECT roles FROM pg_policies",
         "SELECT rolconfig FROM pg_roles WHERE rolname = 'postgres'",
         "SELECT defaclrole::regrole || ' ' || cardinality(defaclacl) FROM pg_default_acl ORDER BY 1",
     ];
@@ -115,6 +115,8 @@ async fn what_superusers_made_answers_as_it_did() {
         for question in QUESTIONS {
             answers.push(session.rows(question).await);
         }
+        session.execute("SET ROLE app").await;
+        answers.push(session.rows("SELECT count(*) FROM apps.notes").await);
         answers
     };
     let (cluster, (source, session)) = tokio::join!(Cluster::start(), primary(1));
@@ -123,4 +125,19 @@ async fn what_superusers_made_answers_as_it_did() {
     cluster.silt(&format!("tenant import shop --from {url}")).await;
     assert_eq!(answers(&cluster.connect("shop/main --admin").await).await, answers(&session).await);
     cluster.connect("shop/main").await.execute("DROP VIEW seconds, every").await;
+}
+
+#[tokio::test]
+async fn without_row_security_no_role_bypasses_it_and_a_function_stays_with_its_table() {
+    const SCHEMA: &str = "
+        CREATE ROLE second SUPERUSER; SET ROLE second; CREATE TABLE notes (n serial);
+        CREATE FUNCTION wipe() RETURNS void SECURITY DEFINER LANGUAGE sql
+            AS 'TRUNCATE notes RESTART IDENTITY'";
+    let (cluster, (source, session)) = tokio::join!(Cluster::start(), primary(1));
+    session.execute(SCHEMA).await;
+    let url = format!("postgresql:///postgres?user=postgres&host={}", source.root().display());
+    cluster.silt(&format!("tenant import shop --from {url}")).await;
+    let app = cluster.connect("shop/main").await;
+    app.execute("SELECT wipe()").await;
+    assert_eq!(app.number("SELECT count(*) FROM pg_roles WHERE rolbypassrls > rolsuper").await, 0);
 }
