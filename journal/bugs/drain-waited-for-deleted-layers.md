@@ -9,10 +9,12 @@ and `silt tenant warm` failed.
 put a purged timeline back. The download passed over "not found", but the layer still counted as lacking.
 
 **Fix.** When a layer cannot be fetched, the download reads its timeline's manifest, and takes that list, or drops the timeline if it has none.
-A layer that is listed and lost no longer counts as lacking. A deleted timeline cannot become resident for ten minutes.
+A deleted timeline cannot become resident for ten minutes.
+
+**Undone.** At first a listed layer that object storage had lost counted as done too. A model's review of that fix drained the server that had its last copy, and `main` no longer started. Such a drain waits.
 
 **Considered, and not built.** To hand over after any stall. While object storage is down, that would move a shard from the only disk that has it.
 
 **Cost.** One manifest is read for each timeline with a missing layer, in each round of a download.
 
-**Tests.** `a_download_ends_though_listed_layers_were_merged_purged_or_lost`, `work_under_way_does_not_make_a_deleted_timeline_resident_again`.
+**Tests.** `a_download_ends_if_listed_layers_were_merged_or_purged_and_not_if_lost`, `work_under_way_does_not_make_a_deleted_timeline_resident_again`.

@@ -31,7 +31,6 @@ impl Residency {
 
     /// A list may be older than a merge or a purge, so the manifest decides about what is missing.
     async fn complete(self: &Arc<Self>, name: ShardName) -> Result<()> {
-        let mut lost = HashSet::new();
         for (home, unfetched) in self.fetch(name, &self.lacking(name)).await? {
             match Listing::newest(self.chunks.objects(), home).await {
                 Ok(newest) => self.renew(name, home, &unfetched, newest),
@@ -39,10 +38,6 @@ impl Residency {
                 // Damage is left for reads and scrubs to report.
                 Err(_) => {}
             }
-            lost.extend(unfetched);
-        }
-        if let Some(shard) = self.state.lock().shards.get_mut(&name) {
-            shard.lost = lost;
         }
         Ok(())
     }

@@ -117,8 +117,6 @@ struct ActiveShard {
     is_standby: bool,
     /// Layers that another server has replaced, and that may still take room here.
     replaced: Vec<Arc<Layer>>,
-    /// Layers that the last download found missing or damaged. Nobody waits for those.
-    lost: HashSet<LayerId>,
     download: Arc<Chore>,
 }
 
@@ -242,13 +240,12 @@ impl Residency {
     pub fn of(&self, name: ShardName) -> Option<ShardResidency> {
         let state = self.state.lock();
         let shard = state.shards.get(&name)?;
-        let mut report = ShardResidency { is_resident: shard.is_resident, ..Default::default() };
-        for layer in shard.layers() {
-            let cached = self.chunks.cached_bytes(layer);
-            let is_lost = shard.lost.contains(&layer.record.id);
-            report.bytes += if is_lost { cached } else { self.chunks.slot_bytes(layer) };
-            report.bytes_on_disk += cached;
-        }
+        let mut report = ShardResidency {
+            is_resident: shard.is_resident,
+            bytes: shard.bytes(),
+            bytes_on_disk: shard.layers().map(|layer| self.chunks.cached_bytes(layer)).sum(),
+            ..ShardResidency::default()
+        };
         for home in shard.members.keys() {
             match home {
                 Home::Timeline(name) => report.timelines.push(name.timeline),

@@ -288,7 +288,7 @@ fn lacking_bytes(node: &Node) -> u64 {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_download_ends_though_listed_layers_were_merged_purged_or_lost() {
+async fn a_download_ends_if_listed_layers_were_merged_or_purged_and_not_if_lost() {
     for fate in ["merged", "purged", "lost"] {
         let world = world_with(&[100]).await;
         let (writer, node) = (world.node(), small_node(&world));
@@ -317,7 +317,8 @@ async fn a_download_ends_though_listed_layers_were_merged_purged_or_lost() {
         }
         main.make_resident();
         quiesce().await;
-        assert_eq!(lacking_bytes(&node), 0, "{fate}");
+        // Another server may have the last copy of a lost one, and must keep the shard.
+        assert_eq!(lacking_bytes(&node) > 0, fate == "lost", "{fate}");
         let held = node.store.residency(TenantId(1), Shard::WHOLE).unwrap();
         assert_eq!(held.timelines.contains(&name(9).timeline), fate != "purged", "{fate}");
         let reopened = node.fork(name(9), &main, main.ingested()).await;
