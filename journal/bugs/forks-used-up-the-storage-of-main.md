@@ -20,6 +20,9 @@ forks could then keep `main` from being restored.
 **Left.** What only a restore's purged branch could read is freed only when the history window ends. A deleted parent of a protected
 branch still stops `main` if it holds four limits, as after the limit was lowered that far.
 
+A model's review of the fix found that the ceiling misses replaced timelines that are no ancestors, so repeated restores to one point grow without bound; that a layer
+which spans a restore's point is not charged at all; and that a fork's reset makes it such a parent. The fix stays, since before it any idle fork could stop `main`.
+
 **Cost.** While a tenant is over its limit, each check reads a manifest for each shard of each timeline of production.
 
 **Tests.** `main_is_not_charged_for_what_a_protected_branch_s_parent_writes_later`, `main_is_not_charged_for_old_states_that_only_forks_keep`,
