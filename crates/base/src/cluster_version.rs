@@ -28,8 +28,11 @@ impl ClusterVersion {
     /// What the log and object storage claim to hold is checked against more that is stored beside it.
     pub const CHECKED_HISTORY: Self = Self(5);
 
+    /// More is stored of how moves, stops and deletions ended, so that a later fault does not hide it.
+    pub const RECORDED_ENDINGS: Self = Self(6);
+
     /// The versions at which this program can be a node.
-    pub const SUPPORTED: RangeInclusive<Self> = Self::DRAINING..=Self::CHECKED_HISTORY;
+    pub const SUPPORTED: RangeInclusive<Self> = Self::DRAINING..=Self::RECORDED_ENDINGS;
 
     /// Fails with `Conflict` unless a program that supports `range` can join a cluster at `self`.
     pub fn check_within(self, range: &RangeInclusive<Self>) -> Result<()> {
