@@ -24,3 +24,5 @@ state is dropped.
 
 **Cost.** A branch with more than 65,536 databases and tablespaces could neither start nor be exported, until
 [those limits were put in order](too-many-databases.md).
+
+**Measured.** The most that a shell made its host hold was 765 MiB, with 252 MiB of prepared transactions, the WAL that carries them, an unfinished record of 46 MiB and unread replies.
