@@ -89,3 +89,7 @@ found no clean way to refuse it. Version 15 has no switch for it and no event tr
 could fail the write of `postgresql.auto.conf`, but Postgres renames a local file over it, so only all
 settings could be refused, with an error about files. Only an operator can run it, and
 `pg_settings.source` says "command line". It stays in the list of limits.
+
+## Turns for large records
+
+Without turns, 32 branches that each wrote records of 46 MiB took a host to 8 GB and acceptors to 2 to 3.6 GB.

@@ -57,3 +57,17 @@ Letting a rolled-back disk catch up under its old name means knowing, for each t
 have promised. Giving it a new incarnation reuses the membership change, which is already checked.
 Journal sequences resume from the wall clock, so that new records cannot pass an old mark and hide
 the rollback from a witness that turns up late.
+
+## Bugs of other systems
+
+Bugs that other systems of this design have had:
+
+| Bug | Transcript |
+|---|---|
+| A move ranked members by promise, not by log | `move_ranks_by_log_term` |
+| Log was flushed after a vote | `vote_waits_for_flush` |
+| A flush position lay inside a record | `whole_runs` |
+| An interrupted cut left stale bytes | `divergent_tail` |
+| Pipelined commits waited for a late flush | `pipelined_commits` |
+
+The sixth, trusting files that were never synced, belongs to the journal and is tested there.

@@ -116,3 +116,15 @@ that of an old tail in a rescue. No run on either commit lost a commit or gave a
 
 On `83129c8`, before the fixes, `make promises` fails under an old disk with no witness, a lost mount, and repeated deletions, and in
 each disaster but the reboot. [Some of that commit's bugs](bugs/check-steered-round-bugs.md) show only in other tests.
+
+## For release 0.2
+
+These ran on one machine with 32 cores. The *second check* was written from the first 92 promises alone, and is not in the repository.
+It also hangs disks and drops unsynced writes.
+
+| Commit | Check | Faults | Operations | Result |
+|---|---|---|---|---|
+| `e84e156` | the second check, in four of its eight layouts | 175 | 102,974 | **2 failed**: a branch [waited for `silt node vouch`](../README.md#known-issues), and the check took a clean stop for a crash |
+| `e84e156` | `make promises`, ten minutes, with up to 320 runnable processes | 69 | 48,621 | **failed**: no page was read within 1.5 s during one loss of the majority |
+| `e84e156` | `make fuzz`, ten minutes | | 12,634 steps | passed |
+| `e6f5807` | `make fuzz`, an hour | | 31 rounds | **2 failed**, through [a fault](../journal/bugs/init-fork-that-nobody-logged.md) that is now mended |
