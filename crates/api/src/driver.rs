@@ -153,6 +153,13 @@ impl<'a> PostgresUrl<'a> {
         place.into_iter().chain(settings.into_iter().flatten()).collect()
     }
 
+    /// If `driver` takes only one of several gateways, libpq's URL of that one, with a `suffix` to
+    /// the user's name.
+    pub fn to_only_gateway_of(&self, driver: Driver, suffix: &str) -> Option<String> {
+        let seen = PostgresUrl { user: &format!("{}{suffix}", self.user), ..self.seen_by(driver) };
+        (seen.gateways != self.gateways).then(|| seen.with_database(self.database))
+    }
+
     /// With only as many gateways as `driver` can take.
     fn seen_by(&self, driver: Driver) -> Self {
         match (driver, self.gateways.split_once(',')) {

@@ -19,6 +19,7 @@ use silt_wire::{Principal, Role, Token};
 
 use crate::Controller;
 use crate::branches::{BranchPath, Occasion};
+use crate::cluster::hosts;
 use crate::rows::{Timeline, TimelineRef, Volume};
 
 const REPORTS_MAX: usize = 10_000;
@@ -35,6 +36,10 @@ impl Service for Controller {
         let is_taken_out = self.nodes.roster().get(heartbeat.name).is_some_and(|node| {
             node.verdict().is_some() || node.row.is_draining && heartbeat.role == Role::Gateway
         });
+        let unmatched_versions = match heartbeat.role {
+            Role::Compute => hosts::unmatched_versions(&self.nodes.roster(), heartbeat.name),
+            _ => Vec::new(),
+        };
         Ok(HeartbeatReply {
             directory: self.nodes.directory_news(known_directory),
             cluster_version: self.version.current(),
@@ -42,6 +47,7 @@ impl Service for Controller {
             is_controller_fit: self.is_fit() && !self.node.leaving().is_cancelled(),
             is_taken_out,
             drain: self.shards.drain_of(heartbeat.name),
+            unmatched_versions,
         })
     }
 

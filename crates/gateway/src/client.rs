@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::BufMut;
 use silt_base::{Error, Result, waits};
 use silt_wire::protocol::compute::SessionRequest;
 use silt_wire::protocol::control::Login;
@@ -16,7 +17,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::messages::{self, CancelKey, Message, Opening, SaslStep, Startup, malformed, send, tag};
 use crate::routing::{self, Credential};
-use crate::session::Attached;
+use crate::session::{Attached, take_place};
 use crate::tls::{Client, ClientStream, Negotiation, begins_with_handshake};
 use crate::{Gateway, METRICS, addressing, scram};
 
@@ -25,6 +26,8 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Well within the `connect_timeout` of a URL.
 const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(500);
+/// A hold must then prove its password again.
+const HOLD_MAX: Duration = Duration::from_secs(300);
 const LOGGED_NAME_LENGTH_MAX: usize = 300;
 /// A database's owner can set its search path, and so put functions of its own before the built-in
 /// ones in an operator's session. This outranks that, and the operator's own options outrank this.
@@ -34,6 +37,8 @@ const ADMIN_OPTIONS: &str = r#"-c search_path="$user",\ public"#;
 pub struct Authenticated {
     pub credential: Credential,
     pub address: SocketAddr,
+    /// It wants no session: see [`Login::HOLD_SUFFIX`].
+    is_hold: bool,
     /// SCRAM's last message, which has not been sent yet.
     reply: Vec<u8>,
 }
@@ -46,23 +51,55 @@ pub async fn serve(
 ) {
     let open = async {
         let (mut client, who, startup) = stranger.during(log_in(&gateway, socket)).await.ok()??;
+        if who.is_hold {
+            return Some((client, who, None));
+        }
         let attached = {
             let can_hand_over = client.can_be_handed_over();
-            let attach = pin!(Attached::start(&gateway, can_hand_over, &who, &startup));
+            let attach = pin!(async {
+                let run = gateway.runs.admit(&who.credential.login, !is_asyncpg(&startup))?;
+                Ok((Attached::start(&gateway, can_hand_over, &who, &startup).await?, run))
+            });
             send_during(&mut client.stream, &who.reply, attach).await.ok()?
         };
-        Some((client, who.credential, attached))
+        Some((client, who, Some(attached)))
     };
-    let Some((client, credential, attached)) = waits::operation("login", open).await else {
-        return;
+    let Some((client, who, attached)) = waits::operation("login", open).await else { return };
+    let Some(attached) = attached else {
+        drop(counted);
+        return hold(&gateway, client, &who).await;
     };
-    let _run = gateway.runs.note_session(counted, &credential.login);
     match attached {
-        Ok(session) => tokio::select! {
-            () = session.run(client) => {}
-            never = gateway.router.keep_confirmed(&credential.login) => match never {},
-        },
+        Ok((session, _run)) => {
+            drop(counted);
+            tokio::select! {
+                () = session.run(client) => {}
+                never = gateway.router.keep_confirmed(&who.credential.login) => match never {},
+            }
+        }
         Err(error) => refuse(client, &error).await,
+    }
+}
+
+/// asyncpg tries its next gateway if a port is closed, but not after a refusal. It alone puts its
+/// encoding in quotes.
+fn is_asyncpg(startup: &Startup) -> bool {
+    startup.bytes("client_encoding") == b"'utf-8'"
+}
+
+/// Counts as a session of the client's fork until the client leaves, but wakes nothing.
+async fn hold(gateway: &Gateway, mut client: Client, who: &Authenticated) {
+    let login = &who.credential.login;
+    let admit = || Ok((gateway.runs.admit(login, true)?, take_place(gateway, login)?));
+    let _admitted = match admit() {
+        Ok(admitted) => admitted,
+        Err(error) => return refuse(client, &error).await,
+    };
+    let accepted = Message::build(tag::AUTHENTICATION, |body| body.put_u32(0));
+    let idle = Message::build(tag::READY, |body| body.put_u8(b'I'));
+    let greeting = [who.reply.clone(), accepted.encode(), idle.encode()].concat();
+    if send(&mut client.stream, &greeting).await.is_ok() {
+        let _ = timeout(HOLD_MAX, client.stream.read_u8()).await;
     }
 }
 
@@ -183,7 +220,10 @@ async fn authenticate(
     startup: &mut Startup,
 ) -> Result<Authenticated> {
     let options = String::from_utf8_lossy(startup.bytes("options"));
-    let login = addressing::login(startup.get("user")?, &options, client.server_name())?;
+    let user = startup.get("user")?;
+    let holder = user.strip_suffix(Login::HOLD_SUFFIX);
+    let login = addressing::login(holder.unwrap_or(user), &options, client.server_name())?;
+    let is_hold = holder.is_some();
     let client = &mut client.stream;
     startup.set("user", &login.role);
     // A URL can have these settings of libpq's. asyncpg sends them on, as it does any that it does
@@ -220,7 +260,7 @@ async fn authenticate(
     };
     let reply = Message::sasl(SaslStep::Outcome, &outcome).encode();
     let address = SocketAddr::new(peer.ip().to_canonical(), peer.port());
-    Ok(Authenticated { credential, reply, address })
+    Ok(Authenticated { credential, reply, address, is_hold })
 }
 
 async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {

@@ -1,18 +1,23 @@
 //! Tells when a draining gateway can stop without cutting a run short.
 //!
-//! A run may connect many times, and its driver may know only this gateway. So the port stays open
-//! until the runs that are under way have ended. Nobody waits for the sessions of a first branch,
-//! which never end.
+//! A run may connect many times, and its driver may know only this gateway. So logins are served
+//! until the runs that are under way have ended. Later ones to forks are passed on to the next
+//! gateway, but the port stays open, for the cancel requests of the sessions that are left. Nobody
+//! waits for the sessions of a first branch, which never end.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use silt_base::{Error, Result};
 use silt_wire::drain::POLL_INTERVAL;
 use silt_wire::protocol::control::Login;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
+
+/// A tenant and a branch. A run may log in as any role.
+type Fork = (String, String);
 
 #[derive(Default)]
 pub struct Runs {
@@ -23,9 +28,17 @@ pub struct Runs {
 
 #[derive(Default)]
 struct State {
-    runs: HashMap<Login, Run>,
-    /// Until then, a run is forgotten with its last session.
-    is_draining: bool,
+    runs: HashMap<Fork, Run>,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Phase {
+    #[default]
+    Serving,
+    /// Only now is a run remembered after its last session.
+    AwaitingRuns,
+    PassingOn,
 }
 
 struct Run {
@@ -36,7 +49,7 @@ struct Run {
 /// A session that a drain waits for.
 pub struct RunSession<'a> {
     runs: &'a Runs,
-    login: &'a Login,
+    fork: Fork,
     _client: TaskTrackerToken,
 }
 
@@ -45,30 +58,36 @@ impl Runs {
         self.clients.token()
     }
 
-    /// `None` for a first branch.
-    pub fn note_session<'a>(
-        &'a self,
-        client: TaskTrackerToken,
-        login: &'a Login,
-    ) -> Option<RunSession<'a>> {
+    /// `None` for a first branch. Fails if the client should try its next gateway, and `can_go_on`.
+    pub fn admit(&self, login: &Login, can_go_on: bool) -> Result<Option<RunSession<'_>>> {
         if login.is_to_first_branch() {
-            return None;
+            return Ok(None);
+        }
+        let (fork, mut state) = ((login.tenant.clone(), login.branch.clone()), self.state.lock());
+        if state.phase == Phase::PassingOn && can_go_on {
+            return Err(Error::unavailable("this gateway is about to stop: use another"));
         }
         let first = Run { sessions: 0, last_closed: Instant::now() };
-        self.state.lock().runs.entry(login.clone()).or_insert(first).sessions += 1;
-        Some(RunSession { runs: self, login, _client: client })
+        state.runs.entry(fork.clone()).or_insert(first).sessions += 1;
+        Ok(Some(RunSession { runs: self, fork, _client: self.note_client() }))
     }
 
-    /// Waits for the runs that show themselves within `pause`. Each is over once it has had no
-    /// session for as long.
-    pub async fn until_present_runs_end(&self, pause: Duration) {
-        self.state.lock().is_draining = true;
+    /// Waits for the runs that show themselves within `pause`, each of which is over once it has had
+    /// no session for as long. Then waits for the sessions that later ones have.
+    pub async fn until_runs_end(&self, pause: Duration) {
+        self.state.lock().phase = Phase::AwaitingRuns;
         sleep(pause).await;
         let mut awaited = Vec::from_iter(self.state.lock().runs.keys().cloned());
+        tracing::info!(count = awaited.len(), "waiting for runs");
         while !awaited.is_empty() {
             sleep(POLL_INTERVAL).await;
             let runs = &self.state.lock().runs;
             awaited.retain(|it| runs[it].sessions > 0 || runs[it].last_closed.elapsed() < pause);
+        }
+        self.state.lock().phase = Phase::PassingOn;
+        tracing::info!("passing new sessions on to other gateways");
+        while self.state.lock().runs.values().any(|run| run.sessions > 0) {
+            sleep(POLL_INTERVAL).await;
         }
     }
 
@@ -81,11 +100,11 @@ impl Runs {
 
 impl Drop for RunSession<'_> {
     fn drop(&mut self) {
-        let State { runs, is_draining } = &mut *self.runs.state.lock();
-        let run = runs.get_mut(self.login).expect("a run outlasts its sessions");
+        let State { runs, phase } = &mut *self.runs.state.lock();
+        let run = runs.get_mut(&self.fork).expect("a run outlasts its sessions");
         *run = Run { sessions: run.sessions - 1, last_closed: Instant::now() };
-        if run.sessions == 0 && !*is_draining {
-            runs.remove(self.login);
+        if run.sessions == 0 && *phase != Phase::AwaitingRuns {
+            runs.remove(&self.fork);
         }
     }
 }

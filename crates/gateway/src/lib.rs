@@ -119,10 +119,10 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     };
     let runs_end = async {
         node.until_relieved().await;
-        gateway.runs.until_present_runs_end(options.drain_pause).await;
+        gateway.runs.until_runs_end(options.drain_pause).await;
     };
     let serve_and_drain = async {
-        // Its end closes the port, and clients go on to the next gateway of their URL.
+        // Its end closes the port.
         tokio::select! {
             () = runs_end => {}
             never = accept_clients => never,

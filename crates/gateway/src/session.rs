@@ -182,7 +182,7 @@ fn hand_over(courier: Courier, client: Client) -> Result<std::net::TcpStream> {
     Ok(socket)
 }
 
-fn take_place(gateway: &Gateway, login: &Login) -> Result<Place<String>> {
+pub fn take_place(gateway: &Gateway, login: &Login) -> Result<Place<String>> {
     let tenant = &login.tenant;
     let place = match login.role == Login::ADMIN_ROLE {
         true => gateway.operator_sessions.take(tenant.clone()),

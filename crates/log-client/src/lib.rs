@@ -8,6 +8,7 @@ mod dates;
 mod head;
 mod legacy;
 mod log;
+pub mod members_object;
 mod reader;
 mod runs;
 mod writer;

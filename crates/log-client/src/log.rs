@@ -180,6 +180,20 @@ impl Log {
         self.ask_each(everyone, &membership, Action::Configure).count().await;
     }
 
+    /// Does so if a member still has the joint membership of a change that has ended.
+    pub async fn announce_if_missed(&self) {
+        let Some(membership) = self.membership() else { return };
+        let mut replies = self.poll_everyone(&membership);
+        while let Some(reply) = replies.next().await {
+            if let Some(theirs) = reply.map(|it| it.status.membership)
+                && theirs.successors.is_some()
+                && theirs.generation < membership.generation
+            {
+                return self.announce(&Vec::from_iter(theirs.everyone())).await;
+            }
+        }
+    }
+
     /// The highest position that any acceptor knows to be saved. It needs no majority, so it may
     /// be behind the head. Returns as soon as it reaches `wanted`.
     pub async fn last_known_saved(&self, wanted: Lsn) -> Result<Lsn> {

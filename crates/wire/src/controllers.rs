@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use silt_base::{ClusterVersion, Error, NodeName, Result, checksum};
+use silt_base::{ClusterVersion, Error, NodeName, PostgresVersion, Result, checksum};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -37,7 +37,7 @@ pub struct Controllers {
     /// Whether each controller that answers keeps work from this node.
     verdicts: Mutex<BTreeMap<usize, bool>>,
     /// What each controller that answers says of this node's drain.
-    drains: Mutex<BTreeMap<usize, Drain>>,
+    drains: Mutex<BTreeMap<usize, (Drain, Vec<PostgresVersion>)>>,
 }
 
 impl Controllers {
@@ -101,7 +101,12 @@ impl Controllers {
 
     /// `None` while no controller answers.
     pub fn drain(&self) -> Option<Drain> {
-        self.drains.lock().values().min().copied()
+        self.drains.lock().values().map(|(drain, _)| *drain).min()
+    }
+
+    /// Whether a controller knows no other host for a compute of this draining one.
+    pub fn has_no_successor_for(&self, version: PostgresVersion) -> bool {
+        self.drains.lock().values().any(|(_, unmatched)| unmatched.contains(&version))
     }
 
     pub(crate) fn have_taken_us_out(&self) -> bool {
@@ -177,7 +182,7 @@ impl Controllers {
             self.client.0.prefer(index);
         }
         self.verdicts.lock().insert(index, reply.is_taken_out);
-        self.drains.lock().insert(index, reply.drain);
+        self.drains.lock().insert(index, (reply.drain, reply.unmatched_versions.clone()));
         self.cluster_version.send_if_modified(|known| {
             std::mem::replace(known, reply.cluster_version.max(*known)) < reply.cluster_version
         });

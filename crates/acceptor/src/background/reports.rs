@@ -72,6 +72,9 @@ impl BackgroundTasks {
             || self.is_former_member(holding)
         {
             (OLD_INTERVAL, true)
+        } else if holding.status.membership.successors.is_some() {
+            // Commits need more acceptors until we hear of the ending, whose announcement may be lost.
+            (OLD_INTERVAL, false)
         } else {
             (QUIET_INTERVAL, false)
         }

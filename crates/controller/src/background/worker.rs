@@ -99,7 +99,7 @@ impl Worker {
             Work::TellProtection { tenant, branch } => {
                 self.branches.tell_protection(*tenant, branch).await
             }
-            Work::FinishMove(timeline) => self.memberships.repair(*timeline).await,
+            Work::FinishMove(timeline) => self.memberships.finish_move(*timeline).await,
             Work::ReclaimTenant(tenant) => self.reclaimer.reclaim_tenant(tenant).await,
             Work::Reclaim(timeline) => self.reclaimer.reclaim(*timeline).await,
             Work::ExpireTransfer(id) => self.leases.expire(*id).await,

@@ -99,20 +99,14 @@ pub fn gateways(roster: &Roster, id: u128, host: Option<NodeName>) -> Vec<&Known
 /// The hosts that are equally fit, and fitter than the rest.
 fn fittest<'a>(roster: &'a Roster, hints: PlacementHints) -> Result<Vec<&'a Known>> {
     let PlacementHints { postgres, avoid, .. } = hints;
-    let mut hosts = Vec::from_iter(roster.of(Role::Compute).filter(|node| node.takes_work()));
-    if hosts.is_empty() {
-        // A host that is about to stop has lost its successor, which may be restarting.
-        let is_leaving = |node: &&Known| node.health == Health::Up && !node.row.is_draining;
-        hosts.extend(roster.of(Role::Compute).filter(is_leaving));
-    }
+    let is_leaving = |node: &Known| node.health == Health::Up && !node.row.is_draining;
+    let mut hosts =
+        Vec::from_iter(roster.of(Role::Compute).filter(|it| it.takes_work() || is_leaving(it)));
     if hosts.is_empty() {
         return Err(Error::unavailable("no compute host is up"));
     }
     if let Some(version) = postgres {
-        // One that has not reported to this controller yet lists none, and refuses if it must.
-        let may_have =
-            |versions: &[PostgresVersion]| versions.is_empty() || versions.contains(&version);
-        hosts.retain(|node| may_have(&node.status.postgres_versions));
+        hosts.retain(|node| may_have(node, version));
         if hosts.is_empty() {
             return Err(Error::unavailable(format_args!(
                 "no compute host that is up has PostgreSQL {version}: install the package \
@@ -120,12 +114,28 @@ fn fittest<'a>(roster: &'a Roster, hints: PlacementHints) -> Result<Vec<&'a Know
             )));
         }
     }
+    // A host that is about to stop still serves what no other can.
+    if hosts.iter().any(|node| node.takes_work()) {
+        hosts.retain(|node| node.takes_work());
+    }
     let is_full = |node: &Known| node.status.capacity.is_some_and(|it| node.status.load >= it);
     hosts.retain(|node| avoid.is_empty() || !avoid.contains(&node.row.name) && !is_full(node));
     let fitness = |node: &&Known| (is_full(node), node.is_overdue(), node.health);
     let best = hosts.iter().map(fitness).min();
     hosts.retain(|node| Some(fitness(node)) == best);
     Ok(hosts)
+}
+
+/// The versions of Postgres that `host` has, and no other that takes work.
+pub fn unmatched_versions(roster: &Roster, host: NodeName) -> Vec<PostgresVersion> {
+    let others = || roster.of(Role::Compute).filter(|it| it.row.name != host && it.takes_work());
+    let own = roster.get(host).into_iter().flat_map(|it| &it.status.postgres_versions);
+    own.copied().filter(|&version| !others().any(|it| may_have(it, version))).collect()
+}
+
+/// A host that has not reported to this controller yet lists no version, and refuses if it must.
+fn may_have(host: &Known, version: PostgresVersion) -> bool {
+    host.status.postgres_versions.is_empty() || host.status.postgres_versions.contains(&version)
 }
 
 fn within<'a>(slack: Slack, hosts: &[&'a Known]) -> Vec<&'a Known> {

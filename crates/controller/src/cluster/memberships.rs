@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use silt_base::{Error, Member, Membership, Result};
+use silt_base::{Error, Member, Membership, Result, planted};
 use silt_consensus::UnsavedCommits;
 use silt_consensus::old_catalog::is_recovered;
 use silt_consensus::reconfiguration::{HandOver, Step, next_step};
@@ -63,7 +63,10 @@ impl Memberships {
                     last = Some(HandOver { generation: before.generation, succeeded });
                 }
                 Step::Finish(Membership { members: successors, .. }) => {
-                    log.announce(&former).await;
+                    // Only for tests, in place of a controller that dies just now.
+                    if !planted::is_on("endings-go-unannounced") {
+                        log.announce(&former).await;
+                    }
                     METRICS.memberships_changed.inc();
                     tracing::info!(timeline = %timeline.id, ?successors, "moved a log");
                     break;
@@ -74,6 +77,16 @@ impl Memberships {
                     break;
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Carries on a move whose controller may have died, even between its ending and the word of that.
+    pub async fn finish_move(&self, timeline: TimelineRef) -> Result<()> {
+        self.repair(timeline).await?;
+        let row = self.reachable(timeline).await?;
+        if let Some(row) = row.filter(|row| !row.is_membership_unverified()) {
+            self.acceptors.log(timeline.tenant, &row.spec()).announce_if_missed().await;
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
+use futures::TryStreamExt;
 use futures::future::try_join_all;
 use serde::Deserialize;
 use silt_api::{DeclareOff, Done, Node, NodeRole, NodeState, Nodes};
@@ -16,9 +17,10 @@ use utoipa_axum::routes;
 
 use super::extract::{Body, Call, NoFields, Operator, Path};
 use super::{Reply, Routes, Shared};
+use crate::cluster::hosts;
 use crate::cluster::placement::check_can_drain;
 use crate::cluster::roster::{Health, Known};
-use crate::rows::{AuditEntry, EndedBoot, MemberIndex, Receipt};
+use crate::rows::{AuditEntry, EndedBoot, Key, MemberIndex, Receipt, Tenant};
 
 /// Nodes must be listed while the catalog is down, so a figure that needs it is then left out.
 const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
@@ -166,13 +168,34 @@ async fn set_draining(
     name: NodeName,
     is_draining: bool,
 ) -> Reply<Node> {
-    let set = || {
-        let roster = controller.nodes.roster();
-        let allowed = if is_draining { check_can_drain(&roster, name) } else { Ok(()) };
-        controller.nodes.set_draining(name, is_draining, allowed, call.request)
+    let set = || async {
+        let allowed = if is_draining { check_successors(controller, name).await } else { Ok(()) };
+        controller.nodes.set_draining(name, is_draining, allowed, call.request).await
     };
     let node = controller.rows.answer(call.request, set).await?;
     Ok(Json(show(controller, node).await?))
+}
+
+/// Fails if other nodes could not take all the work of `name`, which gets none once it drains.
+async fn check_successors(controller: &Shared, name: NodeName) -> Result<()> {
+    let unmatched = {
+        let roster = controller.nodes.roster();
+        check_can_drain(&roster, name)?;
+        let takes_work = roster.get(name).is_some_and(Known::takes_work);
+        if takes_work { hosts::unmatched_versions(&roster, name) } else { Vec::new() }
+    };
+    let mut tenants = controller.rows.scan(Key::<Tenant>::all());
+    while !unmatched.is_empty()
+        && let Some(Tenant { facts, .. }) = tenants.try_next().await?
+    {
+        if unmatched.contains(&facts.postgres) {
+            return Err(Error::conflict(format_args!(
+                "draining {name} needs another host with PostgreSQL {}, which {} runs on",
+                facts.postgres, facts.name
+            )));
+        }
+    }
+    Ok(())
 }
 
 async fn audit(controller: &Shared, call: &Call, action: &str, node: NodeName) -> Result<()> {

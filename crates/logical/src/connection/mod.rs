@@ -105,6 +105,12 @@ impl Server {
         Ok(asked.context("psql")?.status.success())
     }
 
+    /// Logs in, sends nothing, and returns when the server hangs up.
+    pub async fn stay_logged_in(&self) -> Result<()> {
+        let mut session = self.log_in().await?;
+        (&mut session._connection).await.map_err(Error::internal)
+    }
+
     /// A session in which `setup` has run. What it sets lasts, so this is only for Silt's own
     /// branches. For the source, see [`crate::reader::Reader`].
     pub(crate) async fn connect(&self, setup: &str) -> Result<Session> {

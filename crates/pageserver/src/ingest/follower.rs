@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use silt_base::{Error, ErrorKind, Lsn, Membership, Result};
 use silt_log_client::Reader;
+use silt_log_client::members_object::last_ending;
 
 use super::Feed;
 use super::budget::{Fetched, Share};
@@ -21,8 +22,9 @@ const REST: Duration = Duration::from_millis(10);
 const QUIET_MAX: Duration = Duration::from_secs(5);
 const PAUSE_MIN: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
-/// How often a follower that gets no log asks a controller for the membership.
+/// How often a follower that gets no log asks for the membership: a controller, or else object storage.
 const INQUIRY_INTERVAL: Duration = Duration::from_secs(2);
+const OBJECT_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Follower<'a> {
     feed: &'a Arc<Feed>,
@@ -166,9 +168,14 @@ impl<'a> Follower<'a> {
         self.feed.pool.spawn(async move {
             let name = feed.layers.name();
             let control = feed.pool.control.with_timeout(INQUIRY_INTERVAL);
-            if let Ok(membership) = control.membership(name.tenant, name.timeline).await {
-                feed.learn(membership.as_ref());
-            }
+            let membership = match control.membership(name.tenant, name.timeline).await {
+                Err(error) if error.is_retryable() => {
+                    let stored = last_ending(&feed.pool.objects, name.tenant, name.timeline);
+                    tokio::time::timeout(OBJECT_PATIENCE, stored).await.unwrap_or(Err(error))
+                }
+                answer => answer,
+            };
+            feed.learn(membership.unwrap_or_default().as_ref());
         });
     }
 }

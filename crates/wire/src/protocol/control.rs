@@ -93,6 +93,9 @@ pub struct HeartbeatReply {
     /// Whether the controller keeps new work from the node: it is unhealthy, or a draining gateway.
     pub is_taken_out: bool,
     pub drain: Drain,
+    /// The versions of Postgres for which a host would have no successor.
+    #[serde(default)]
+    pub unmatched_versions: Vec<PostgresVersion>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -154,6 +157,8 @@ impl Login {
     pub const OWNER_ROLE: &str = "app";
     /// The superuser, for operators.
     pub const ADMIN_ROLE: &str = "admin";
+    /// After a user name, this asks for no session, but only that a draining gateway waits for the client.
+    pub const HOLD_SUFFIX: &str = "~hold";
 
     /// Whether it opens `main` for writing.
     pub fn is_to_first_branch(&self) -> bool {

@@ -6,6 +6,7 @@
 
 mod environment;
 mod failure;
+mod hold;
 mod statements;
 mod timing;
 mod trust;
@@ -100,7 +101,11 @@ impl Run {
         let _files = give_only_the_fork(command.as_std_mut(), &url, self.driver, trust.clone())?;
         command.env("SILT_BRANCH", fork.to_string());
         let mut stop_requests = StopRequests::listen()?;
-        let status = supervise(command, &client, &fork, &mut stop_requests).await;
+        let status = tokio::select! {
+            biased;
+            status = supervise(command, &client, &fork, &mut stop_requests) => status,
+            never = hold::hold_gateway(&url, self.driver) => match never {},
+        };
         let command = forked.elapsed();
 
         let has_failed = status.as_ref().is_ok_and(|status| !status.success());

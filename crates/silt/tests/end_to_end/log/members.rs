@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use silt_testkit::{Cluster, Session, Signal, send_signal, until};
+use silt_base::Lsn;
+use silt_log_client::Acceptors;
+use silt_testkit::{Cluster, Credentials, Session, Signal, send_signal, until};
 
 use super::ledger::Ledger;
 
@@ -41,6 +43,70 @@ async fn draining_moves_awake_and_idle_logs_under_load_though_the_controller_die
     awake.end_load(load).await;
     awake.check(&cluster).await;
     idle.check(&cluster).await;
+}
+
+/// Its branches are on the first three of four acceptors.
+async fn cluster_that_announces_no_ending() -> (Cluster, Session) {
+    let builder = Cluster::builder().setting("SILT_PLANTED_BUG", "endings-go-unannounced");
+    let cluster = builder.arguments("--acceptors 4").start().await;
+    cluster.silt("node drain acceptor-4").await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table before ()").await;
+    cluster.silt("node resume acceptor-4").await;
+    (cluster, session)
+}
+
+#[tokio::test]
+async fn commits_need_only_two_successors_though_a_move_ended_unannounced() {
+    let (cluster, session) = cluster_that_announces_no_ending().await;
+    cluster.silt("node drain acceptor-1").await;
+    cluster.pause_node("acceptor-1");
+    cluster.pause_node("acceptor-2");
+    session.execute("create table after ()").await;
+}
+
+#[tokio::test]
+async fn acceptors_that_hold_no_wal_hear_of_a_move_that_ended_unannounced() {
+    let (cluster, _) = cluster_that_announces_no_ending().await;
+    let Credentials { dialer, lineage, .. } = Credentials::of_writer(&cluster, "shop").await;
+    cluster.silt("compute stop shop/main").await;
+    cluster.api().await.upload("shop", "main").await.unwrap();
+    let is_trimmed = async || cluster.try_figure("acceptor-2", "upload_lag_bytes").await == Some(0);
+    until("it holds WAL", async || !is_trimmed().await).await;
+    until("that is trimmed", is_trimmed).await;
+    cluster.silt("node drain acceptor-1").await;
+    cluster.kill_node("acceptor-4").await;
+    let log = Acceptors::new(&dialer).log(lineage.tenant, &lineage.timeline);
+    until("they have heard", async || {
+        log.last_known_saved(Lsn::MAX).await.ok();
+        log.membership().is_some_and(|it| it.everyone().all(|it| it.node.as_str() != "acceptor-1"))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_compute_that_has_outlived_its_acceptors_reads_without_a_controller() {
+    let builder = Cluster::builder().embedded().arguments("--acceptors 6 --pageservers 1");
+    let builder = builder.setting("SILT_SHARED_BUFFERS", "2MiB").setting("SILT_PAGE_CACHE", "0");
+    let cluster = builder.setting("SILT_SCRATCH_TARGET", "2MiB").start().await;
+    let for_three = async |verb: &str, first: u8| {
+        for number in first..first + 3 {
+            cluster.silt(&format!("node {verb} acceptor-{number}")).await;
+        }
+    };
+    for_three("drain", 4).await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table t (filler text)").await;
+    for_three("resume", 4).await;
+    for_three("drain", 1).await;
+    for_three("stop", 1).await;
+    session.execute("insert into t select repeat('x', 500) from generate_series(1, 20000)").await;
+    assert_eq!(session.number("select count(*) from t").await, 20_000);
+
+    cluster.kill_node("controller-1").await;
+    cluster.kill_node("pageserver-1").await;
+    cluster.start_node("pageserver-1").await;
+    assert_eq!(session.number("select count(*) from t").await, 20_000);
 }
 
 /// Fails with `SILT_PLANTED_BUG=former-member-drops-wal`.

@@ -2,7 +2,7 @@
 
 use silt_base::PostgresVersion::{self, V15, V17, V18};
 use silt_postgres::Binaries;
-use silt_testkit::{Cluster, Session, run};
+use silt_testkit::{Cluster, Session, Signal, run, send_signal, until};
 
 use super::major_of;
 
@@ -83,4 +83,37 @@ async fn a_tenant_sorts_by_its_locale_in_its_forks_and_new_databases() {
         let refusal = cluster.try_silt(&create).await.failure();
         assert!(refusal.contains(complaint), "{refusal}");
     }
+}
+
+#[tokio::test]
+async fn a_draining_host_serves_a_version_that_no_other_has_until_it_stops() {
+    let cluster = Cluster::builder().embedded().arguments("--compute-hosts 2").start().await;
+    cluster.silt("node drain compute-2").await;
+    cluster.silt("tenant create common --postgres 15").await;
+    cluster.silt("tenant create rare --postgres 17").await;
+    cluster.silt("branch create common/run").await;
+    cluster.silt("branch create rare/asleep").await;
+    let long_run = cluster.connect("common/run").await;
+    let (common, rare) = (cluster.connect("common/main").await, cluster.connect("rare/main").await);
+    restart_with(&cluster, "compute-2", "SILT_POSTGRES_BIN", &directories(&[V15])).await;
+    cluster.silt("node resume compute-2").await;
+    cluster.silt("upgrade wait").await;
+
+    send_signal(cluster.pid_of("compute-1"), Signal::TERM);
+    until("what can move leaves", async || common.try_rows("select").await.is_err()).await;
+    assert_eq!(major_of(&cluster.connect("rare/asleep").await).await, 17);
+    rare.execute("create unlogged table kept as select 1").await;
+
+    drop(long_run);
+    until("the host stops", async || {
+        let status = cluster.json("status").await;
+        let mut nodes = status["nodes"].as_array().unwrap().iter();
+        nodes.any(|node| node["name"] == "compute-1" && node["state"] == "stopped")
+    })
+    .await;
+    cluster.start_node("compute-1").await;
+    cluster.silt("upgrade wait").await;
+    assert_eq!(cluster.connect("rare/main").await.number("table kept").await, 1);
+    let refusal = cluster.try_silt("node drain compute-1").await.failure();
+    assert!(refusal.contains("another host with PostgreSQL 17"), "{refusal}");
 }
