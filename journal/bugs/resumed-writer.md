@@ -32,6 +32,13 @@ An acceptor that returns without a majority gets no unsaved WAL.
 **Held.** A host with the fix ran on acceptors of 0.2 through 15 pauses and kills of one, two or all of them. No session ended, and all 13,337 commits were there after its compute was killed.
 The check of the promises passed a run of 16 kills, pauses and partitions.
 
+**Third fix.** The majority that answers may have none of the forgotten WAL: only a minority took it, or all of it is trimmed. But every status has its acceptor's uptime, which has run on.
+So the writer [bounds each member's uptime by its own clock](../../crates/consensus/src/client/proposer/lost_time.rs), counted from when its request left, so that no slow reply can exceed the bound.
+If a majority shows over a second more on new connections, it stops before it sends unsaved WAL. No message or stored format changes.
+
+It costs one look-up in a map for each reply. A host whose machine is paused, with its clock, until two connections break now loses its writers, as it does after 10 s if its clock runs on.
+`a_resumed_writer_stops_beside_a_majority_that_shows_only_the_time_that_it_lost` shows it, and so do 10,000 seeds of the simulation, which catch the planted bug `writer-ignores-lost-time`.
+
 ## What is left
 
 The [fault model](../../docs/fault-model.md#the-operators-duty) still forbids resuming a machine.
@@ -40,8 +47,8 @@ The [fault model](../../docs/fault-model.md#the-operators-duty) still forbids re
 |---|---|
 | The connections outlive the restore, since nothing arrived on them after the snapshot, or the new bytes happen to line up with the old frames | `a_resumed_writer_that_writes_more_than_it_forgot_loses_no_commit` |
 | Only a laggard's does: it was cut off from the snapshot to the restore, and has not timed out | `a_resumed_writer_that_is_still_connected_to_a_laggard_loses_no_commit` |
-| Nothing was committed after the snapshot, but a minority took WAL, and a majority answers before it. It can win a later election | `a_resumed_writer_whose_forgotten_wal_only_an_absent_acceptor_has_loses_no_commit` |
-| All forgotten WAL is trimmed, and ends just where a new run does | no test |
+| The restore moves the clock on, or loses under 2 s. Nothing was committed after the snapshot, but a minority took WAL, and a majority answers before it. It can win a later election | `a_resumed_writer_whose_forgotten_wal_only_an_absent_acceptor_has_loses_no_commit` |
+| With such a clock, all forgotten WAL is trimmed, and ends just where a new run does | no test |
 
 Confirmations of the term do not wait for the comparison either, so until it ends a writer that has appended more than it forgot can answer a read.
 
@@ -55,3 +62,4 @@ None of these was built:
 
 The checksum is the one left to try. One sum for each log's end is not enough: in the second case the laggard's log is the shorter, so its peer needs the sum at any run's end.
 And two members that differ cannot tell which of them the third agreed with, so they must wait for it.
+Elections and heads would compare sums too, at a further round for a fork of a busy branch, and the odd member needs a new request that cuts WAL within a term.

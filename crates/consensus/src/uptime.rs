@@ -17,13 +17,13 @@ use silt_base::{Member, planted};
 use crate::{Epoch, RecoveryStatus};
 
 /// A machine that has lost more uptime than this is suspect.
-const LOST_MAX: Duration = Duration::from_secs(1);
+pub(crate) const LOST_MAX: Duration = Duration::from_secs(1);
 /// How much longer one reply may travel than another, and still count beside it.
 const REPLY_DELAY_MAX: Duration = Duration::from_secs(1);
 /// Two machines' uptimes drift apart by at most one part in this many.
 const DRIFT_PARTS: u32 = 1000;
 /// Likewise a client's clock, which a time service may be slewing.
-const CLIENT_DRIFT_PARTS: u32 = 8;
+pub(crate) const CLIENT_DRIFT_PARTS: u32 = 8;
 /// A reading that adds less than this is not worth storing.
 const NEWS_MIN: Duration = Duration::from_millis(100);
 /// Beyond this, the disk of which nothing has been heard for longest is forgotten.

@@ -1,6 +1,7 @@
 //! The elected writer of a timeline.
 
 mod failures;
+mod lost_time;
 mod polls;
 mod reconnections;
 mod stream;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use silt_base::{Error, Lsn, Member, Membership, NodeName, Result, Term, planted};
 
 use self::failures::outrun;
+use self::lost_time::LostTime;
 use self::polls::Polls;
 use self::reconnections::Reconnections;
 use self::stream::{Source, Stream};
@@ -50,6 +52,7 @@ pub struct Proposer {
     source: Source,
     streams: BTreeMap<Member, Stream>,
     reconnections: Reconnections,
+    lost_time: LostTime,
     laggard_bytes: u64,
     patience: Duration,
     heartbeat_at: Duration,
@@ -81,6 +84,7 @@ impl Proposer {
     ) -> Self {
         let end = history.term_start();
         let mut proposer = Self {
+            lost_time: LostTime::new(peers.next_id(), now),
             peers,
             source: Source { history, tail: Tail::new(end), saved: end },
             streams: BTreeMap::new(),
@@ -251,7 +255,10 @@ impl Proposer {
         if let Some(obstacle) = self.obstacle() {
             return self.stop(obstacle);
         }
-        if self.reconnections.finds_other_wal(&mut self.peers, &self.source, reply, now) {
+        self.lost_time.note(reply, self.reconnections.contains(&reply.from), now);
+        if self.lost_time.is_proven(self.peers.membership())
+            || self.reconnections.finds_other_wal(&mut self.peers, &self.source, reply, now)
+        {
             return self.stop(outrun());
         }
         if let Some(stream) = self.streams.get_mut(&reply.from) {
@@ -310,8 +317,9 @@ impl Proposer {
             self.peers.answered(member).filter(|_| follows)
         });
         self.confirmed = self.confirmed.max(confirmed.unwrap_or_default());
-        if let Some((_, sent_at)) = self.round.take_if(|(first, _)| *first <= self.confirmed) {
+        if let Some((first, sent_at)) = self.round.take_if(|(first, _)| *first <= self.confirmed) {
             self.lease_from = sent_at;
+            self.lost_time.note_round(first, sent_at);
         }
     }
 

@@ -36,8 +36,17 @@ fn new_connections_in_a_storm_pass_for_no_snapshot() {
     });
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Forgotten {
+    Nothing,
+    /// Its clock gives nothing away.
+    Commit,
+    /// WAL that only a minority has, and the time since the snapshot.
+    UnsavedWal,
+}
+
 /// The writer goes on writing while it connects to one member after another, in the seed's weather.
-fn reconnect_to_all(seed: u64, has_forgotten_a_commit: bool) -> World {
+fn reconnect_to_all(seed: u64, forgotten: Forgotten) -> World {
     let mut storm = Storm::new(seed);
     let world = &mut storm.world;
     let weather = std::mem::replace(&mut world.weather, Weather::STEADY);
@@ -45,8 +54,12 @@ fn reconnect_to_all(seed: u64, has_forgotten_a_commit: bool) -> World {
     world.begin(Goal::Lead, WRITER, world.membership());
     world.run_for(SECOND / 10);
     world.lost_requests.extend(servers.iter().map(|&server| (WRITER, server)));
-    if has_forgotten_a_commit {
-        let holders = world.dice.random_range(servers.len() / 2 + 1..=servers.len());
+    if forgotten != Forgotten::Nothing {
+        let mut holders = world.dice.random_range(servers.len() / 2 + 1..=servers.len());
+        if forgotten == Forgotten::UnsavedWal {
+            holders = servers.len() / 2;
+            world.set_clients_back(2 * SECOND);
+        }
         let run = random_run(world);
         (0..holders).for_each(|holder| world.append_forgotten(WRITER, holder, run.clone()));
         world.run_for(SECOND / 10);
@@ -70,15 +83,15 @@ fn reconnect_to_all(seed: u64, has_forgotten_a_commit: bool) -> World {
 #[test]
 fn a_writer_that_forgot_nothing_saves_all_over_new_connections() {
     check_every_seed(|seed| {
-        let world = reconnect_to_all(seed, false);
+        let world = reconnect_to_all(seed, Forgotten::Nothing);
         assert!(proposer(&world).failure().is_none());
         assert_eq!(proposer(&world).saved(), proposer(&world).end());
         world.digest()
     });
 }
 
-fn resume_and_replace(seed: u64) -> World {
-    let mut world = reconnect_to_all(seed, true);
+fn resume_and_replace(seed: u64, forgotten: Forgotten) -> World {
+    let mut world = reconnect_to_all(seed, forgotten);
     let successor = world.begin(Goal::Lead, WRITER + 1, world.membership());
     world.run_for(SECOND);
     assert!(world.actors[successor].is_writing());
@@ -88,7 +101,7 @@ fn resume_and_replace(seed: u64) -> World {
 #[test]
 fn a_writer_that_forgot_a_commit_spoils_nothing_over_new_connections() {
     check_every_seed(|seed| {
-        let world = resume_and_replace(seed);
+        let world = resume_and_replace(seed, Forgotten::Commit);
         assert!(blames_a_snapshot(proposer(&world)));
         world.digest()
     });
@@ -96,6 +109,26 @@ fn a_writer_that_forgot_a_commit_spoils_nothing_over_new_connections() {
 
 #[test]
 fn a_writer_that_trusts_new_connections_is_caught() {
-    let run = |seed| planted::with("new-connection-is-trusted", || drop(resume_and_replace(seed)));
+    let run = |seed| {
+        planted::with("new-connection-is-trusted", || {
+            drop(resume_and_replace(seed, Forgotten::Commit))
+        })
+    };
+    assert!(first_failure(0..SEEDS, run).is_some());
+}
+
+#[test]
+fn a_writer_that_lost_time_writes_nothing_beside_the_unsaved_wal_that_it_forgot() {
+    check_every_seed(|seed| {
+        let world = resume_and_replace(seed, Forgotten::UnsavedWal);
+        assert!(blames_a_snapshot(proposer(&world)));
+        world.digest()
+    });
+}
+
+#[test]
+fn a_writer_that_ignores_lost_time_is_caught() {
+    let resume = |seed| drop(resume_and_replace(seed, Forgotten::UnsavedWal));
+    let run = |seed| planted::with("writer-ignores-lost-time", || resume(seed));
     assert!(first_failure(0..SEEDS, run).is_some());
 }

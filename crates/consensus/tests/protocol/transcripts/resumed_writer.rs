@@ -9,6 +9,8 @@ use crate::world::{ClientId, World};
 
 /// Enough for a heartbeat and a few round trips.
 const MOMENT: Duration = Duration::from_millis(500);
+/// From the snapshot to the moment that it runs again.
+const RESTORE: Duration = Duration::from_secs(3);
 /// Both its number and its site.
 const WRITER: ClientId = 0;
 const SUCCESSOR: usize = 1;
@@ -113,6 +115,31 @@ fn go_on_after_missed_acknowledgements(trimmed: &str) {
     assert_eq!(proposer.saved(), START + "one;two;three;".len() as u64);
 }
 
+#[test]
+fn a_resumed_writer_stops_beside_a_majority_that_shows_only_the_time_that_it_lost() {
+    let mut world = resumed(&[0]);
+    world.set_clients_back(RESTORE);
+    world.append(WRITER, "less;".into());
+    reconnect(&mut world, &[1, 2]);
+    elect_a_successor(&mut world);
+    assert_stopped(&world);
+}
+
+#[test]
+fn a_writer_goes_on_after_a_pause_of_its_machine_and_after_a_leap_of_one_member() {
+    let mut world = resumed(&[]);
+    world.set_clients_back(RESTORE);
+    world.lost_requests.clear();
+    world.run_for(MOMENT);
+    for server in ALL {
+        world.servers[server].gained_time += RESTORE;
+        reconnect(&mut world, &[server]);
+    }
+    world.append(WRITER, "one;".into());
+    world.run_for(MOMENT);
+    assert_eq!(world.oracle.log(), b"one;");
+}
+
 /// A known issue: see the README. Its connections outlive the restore.
 #[test]
 #[should_panic(expected = "committed log was overwritten")]
@@ -136,7 +163,7 @@ fn a_resumed_writer_that_is_still_connected_to_a_laggard_loses_no_commit() {
     elect_a_successor(&mut world);
 }
 
-/// A known issue: see the README.
+/// A known issue: see the README. The restore moves its clock on.
 #[test]
 #[should_panic(expected = "an election could lose a commit")]
 fn a_resumed_writer_whose_forgotten_wal_only_an_absent_acceptor_has_loses_no_commit() {

@@ -1,5 +1,7 @@
 //! A writer's new connections, and the WAL that a snapshot of its memory makes it forget.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use rand::Rng;
 use silt_consensus::Action;
@@ -23,6 +25,11 @@ impl World {
         let proposer = &self.actors[id].writer.as_ref().unwrap().proposer;
         let (term, start, commit) = (proposer.term(), proposer.end(), proposer.saved());
         self.inject(self.servers[server].me(), Action::Append { term, start, bytes, commit });
+    }
+
+    /// Clients show no clock to anyone, so for theirs to go back is for all others to leap on.
+    pub fn set_clients_back(&mut self, time: Duration) {
+        self.servers.iter_mut().for_each(|server| server.gained_time += time);
     }
 
     pub(super) fn reconnect_at_random(&mut self, id: ClientId) {

@@ -88,6 +88,8 @@ pub struct Server {
     pub recovery: Recovery<()>,
     /// By how much its machine has gone back.
     pub lost_time: Duration,
+    /// How far the clients' clocks have gone back.
+    pub gained_time: Duration,
     boot: Boot,
     next_sequence: u64,
     unsynced: Vec<(Record, Bytes)>,
@@ -119,6 +121,7 @@ impl Server {
             room: Backpressure::Plenty,
             recovery: Recovery::default(),
             lost_time: Duration::ZERO,
+            gained_time: Duration::ZERO,
             boot,
             next_sequence: boot.first_sequence(),
             unsynced: Vec::new(),
@@ -133,7 +136,7 @@ impl Server {
     }
 
     pub fn uptime(&self, now: Duration) -> Duration {
-        FIRST_UPTIME + now - self.lost_time
+        FIRST_UPTIME + now + self.gained_time - self.lost_time
     }
 
     /// Whether it expects more of a peer's machine than that has.
