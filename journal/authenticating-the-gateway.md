@@ -14,9 +14,19 @@ unawares. But it cannot tell those logins from ones that have checked the author
 would not refuse. So it drops the setting, and such drivers get a URL of their own with `verify-full`. No one URL suits all:
 [the attempts](bugs/two-gateways-and-one-host-drivers.md).
 
-One URL can make asyncpg fail closed and leave libpq as it is: in `sslmode=verify-full&ssl=true`, only libpq takes the second for `sslmode=require`.
-That was not tried, since rust-postgres knows neither setting, and asyncpg without a file would stop working. With neither binding nor an authority,
-a driver has nothing by which to know a server.
+So with the default URL and no authority, asyncpg takes any server. **That stays open.** A model's review of the known bugs asked for a default that fails closed.
+[A script](../scripts/open-bugs/asyncpg_takes_any_server_with_the_default_url.py) tries these with libpq and asyncpg 0.27, on a cluster and on a mock that lets anybody in.
+What rust-postgres does is read from its parser.
+
+| Added to the URL | asyncpg refuses the mock | But |
+|---|---|---|
+| `sslmode=verify-full&ssl=true`, of which only libpq takes the second for `require` | yes | rust-postgres refuses both settings |
+| `sslrootcert=/absent` | yes | rust-postgres refuses it, and it overrides `PGSSLROOTCERT` |
+| a last `&`, which asyncpg cannot parse | yes | libpq fails once a user appends `&name=value` |
+| `password=`, with a false one before the `@` | no | |
+
+With each of them, asyncpg also fails on the true gateway although it has the authority, which works today. None of the settings that rust-postgres accepts
+makes asyncpg check a certificate, so a URL for both can only break asyncpg altogether.
 
 The forms are made from the default URL by one function in `silt-api`. The controller and the commands both call it, so `silt run --driver` makes no further request.
 

@@ -11,3 +11,5 @@ timeline gave a head again.
 
 **Cost.** A disk may pass `--log-disk-limit` by the uncommitted WAL that it holds. If the file systems themselves are full, the tails
 wait for room or for the third acceptor: either may be committed, so neither can be dropped.
+That stays **open**: `a_file_system_that_is_full_of_one_tail_takes_a_copy_of_another` is expected to fail. A reserve for copies would have to be as large as the
+peer's tail, and the present one keeps votes and trims going. Keep `--log-disk-limit` below the size of the file system.

@@ -22,3 +22,15 @@ strands a timeline whose successors were stand-ins for volumes that have come ba
 
 **Cost.** A read of the catalog and a put for each move, and a listing whenever a timeline is swept. While object storage is down, a move stays joint: the WAL is
 copied, but commits need a majority of both lists, and a drain waits.
+
+## Moves without object storage
+
+**Open**, as [a script](../../scripts/open-bugs/move_waits_for_object_storage.py) shows. These were reasoned through, and none was built or put into the model:
+
+| Who chooses the ending | Obstacle |
+|---|---|
+| The timeline's own acceptors | A move is abandoned when the successors are away, and finished when the old members are. No quorum answers in both cases |
+| The catalog's witnesses | They would keep a record for each move, and pass all on when they are replaced. A drain replaces witnesses too, just while its moves end |
+
+Either would only be a first step. A hand-over also stores the dates of its WAL in object storage, since the successors have only copies, and a page server
+[finds the members there](reads-needed-a-controller-after-moves.md) when no controller answers.

@@ -10,6 +10,6 @@ acceptors that are slow beside one that is fast fare the same. A link with a rou
 **Why it stays.** To a client, replies that take some time look just like *requests* that take that time, to a machine that has gone back by
 as much. Dating a reply by its request would let the first count, and the second too, which can lose commits.
 If only the client's link is slow, a peer could clear the acceptor by a quick greeting that it makes after the reply has arrived. That
-takes a further round and was not built. Nothing can clear one whose links are all slow. A wider limit only lets longer restores through.
+takes a further round, and a new request and field in statuses, so a version of the protocol. A writer would need it for each commit. It was not built. Nothing can clear one whose links are all slow. A wider limit only lets longer restores through.
 
 **Test.** `an_acceptor_whose_replies_take_over_two_seconds_counts`, which is expected to fail.

@@ -34,3 +34,11 @@ Postgres.js had outlived either. A clear error is better than a failover that is
 with each gateway dead in turn.
 
 **Cost.** asyncpg has no timeout for each host, so it gets past a dead gateway but not a frozen one.
+
+## Frozen and vanished gateways
+
+**Open.** The kernel of a frozen gateway completes TCP's handshake, and a vanished machine sends no reset. Only the client can give up on either, so only its URL could help.
+asyncpg reads no timeout from a URL, and rust-postgres none that covers a login. [A script](../../scripts/open-bugs/asyncpg_waits_for_a_frozen_gateway.py) shows asyncpg waiting where libpq goes on.
+
+For an open session, `keepalives_idle` and `tcp_user_timeout` in the URL would let libpq and rust-postgres notice a vanished machine. That was not built: a stock server that vanishes hangs them in
+the same way, the other drivers read neither setting, and how long a silence to bear is the application's choice.

@@ -309,3 +309,21 @@ fn a_full_disk_can_hear_of_a_deletion_that_it_missed() {
     );
     assert!(bench.store.debts().unwrap().is_empty());
 }
+
+/// A known issue: see the README. Its own tail may be committed, so it can be neither dropped nor moved.
+#[test]
+#[should_panic(expected = "it takes no copy")]
+fn a_file_system_that_is_full_of_one_tail_takes_a_copy_of_another() {
+    let (mut bench, own, other) = (Bench::new(), log_id(0), log_id(1));
+    bench.elect(own, START).unwrap();
+    let term = bench.elect(other, START).unwrap();
+    bench.wait(CHECKPOINT_WAIT).unwrap();
+    bench.disk.set_full(true);
+    while bench.append(own, 3000).unwrap().outcome == Outcome::Done {
+        bench.wait(CHECKPOINT_WAIT).unwrap();
+    }
+    let bytes = log_of(term, START, 3000);
+    let append = bench.request(Action::Append { term, start: START, bytes, commit: START });
+    bench.perform(other, Task::Request(Request { from_writer: false, ..append })).unwrap();
+    assert_eq!(bench.status(other).end, START + 3000, "it takes no copy");
+}
