@@ -11,8 +11,7 @@ Postgres then fails each write to the table with "Please REINDEX it". GiST and S
 
 **Cost.** Until its owner's `REINDEX`, such a table takes no new rows and cannot be vacuumed, even if the index was sound.
 
-**Open for an index that outgrows the scratch,** as a model's review of this fix found. Its `REINDEX` fails for room too, until `--scratch-limit` is raised.
-To leave it as it is would bring back the silent miss. Not tried: checking it against its table, and blanking it only if a row is missing.
+**Later,** an index that outgrows the scratch could not be rebuilt at all. So it is [checked first](upgrade-blanked-a-sound-index.md).
 
 **Open for exports,** which have no Postgres to run this. They would have to read `pg_index` to tell which first pages to blank.
 

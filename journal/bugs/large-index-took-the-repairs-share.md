@@ -10,4 +10,4 @@
 
 **Cost.** Until the next stop, the scratch can hold that index and a quarter of its limit more.
 
-**Test.** `a_large_one_of_a_constraint_leaves_the_others_their_share`.
+**Test.** `a_large_one_of_a_constraint_leaves_the_others_their_share`. Its large index lacks a row, since a sound one is not rebuilt.

@@ -2,6 +2,7 @@
 
 mod clock_error;
 mod clock_steps;
+pub mod hash_check;
 pub(crate) mod pruned_copies;
 pub(crate) mod short_items;
 pub mod stale_brin;

@@ -15,7 +15,7 @@ mod edit;
 mod generic;
 pub(crate) mod gin;
 pub(crate) mod gist;
-mod hash;
+pub(crate) mod hash;
 pub(crate) mod heap;
 mod index_tuple;
 pub(crate) mod sequence;

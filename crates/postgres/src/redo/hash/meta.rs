@@ -17,17 +17,17 @@ pub const TUPLE_COUNT: Field<f64> = Field::at(HEADER_BYTES + 8);
 const TUPLES_PER_BUCKET: Field<u16> = Field::at(HEADER_BYTES + 16);
 const USABLE_BYTES: Field<u16> = Field::at(HEADER_BYTES + 18);
 const BITMAP_BYTES: Field<u16> = Field::at(HEADER_BYTES + 20);
-const BITMAP_BITS_LOG2: Field<u16> = Field::at(HEADER_BYTES + 22);
+pub const BITMAP_BITS_LOG2: Field<u16> = Field::at(HEADER_BYTES + 22);
 pub const LAST_BUCKET: Field<u32> = Field::at(HEADER_BYTES + 24);
 pub const HIGH_MASK: Field<u32> = Field::at(HEADER_BYTES + 28);
 pub const LOW_MASK: Field<u32> = Field::at(HEADER_BYTES + 32);
 pub const PHASE: Field<u32> = Field::at(HEADER_BYTES + 36);
 pub const FIRST_FREE: Field<u32> = Field::at(HEADER_BYTES + 40);
-const BITMAP_COUNT: Field<u32> = Field::at(HEADER_BYTES + 44);
+pub const BITMAP_COUNT: Field<u32> = Field::at(HEADER_BYTES + 44);
 const HASH_FUNCTION: Field<u32> = Field::at(HEADER_BYTES + 48);
 /// For each phase, the overflow and bitmap pages made up to its end.
 pub const SPARE_PAGES: Array<u32> = Array::at(HEADER_BYTES + 52, 98);
-const BITMAP_BLOCKS: Array<u32> = Array::at(HEADER_BYTES + 444, 1024);
+pub const BITMAP_BLOCKS: Array<u32> = Array::at(HEADER_BYTES + 444, 1024);
 const META_END: usize = HEADER_BYTES + 4544;
 
 const HASH_MAGIC: u32 = 0x0644_0640;
@@ -66,7 +66,7 @@ impl HashEdit {
 }
 
 /// The record gives only an estimate of the rows, from which the first buckets follow.
-pub fn build(delta: &mut Delta, mut main: Reader) -> Result<()> {
+pub(super) fn build(delta: &mut Delta, mut main: Reader) -> Result<()> {
     let (rows, function, tuples_per_bucket) =
         (f64::from_bits(main.u64()?), main.u32()?, main.u16()?);
     let wanted = ((rows / f64::from(tuples_per_bucket)) as u32).clamp(2, FIRST_BUCKETS_MAX);
@@ -91,7 +91,7 @@ pub fn build(delta: &mut Delta, mut main: Reader) -> Result<()> {
 }
 
 /// The first phase with at least `wanted` buckets, and how many it has.
-fn phase_with(wanted: u32) -> (u32, u32) {
+pub fn phase_with(wanted: u32) -> (u32, u32) {
     let doubled = wanted.next_power_of_two();
     let doubling = doubled.ilog2();
     if doubling < WHOLE_DOUBLINGS {

@@ -4,8 +4,8 @@
 //! Some records name a bucket's first page as block 0 only so that a standby locks it.
 
 mod growth;
-mod layout;
-mod meta;
+pub(crate) mod layout;
+pub(crate) mod meta;
 mod removal;
 
 use silt_base::Result;

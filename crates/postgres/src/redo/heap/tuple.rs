@@ -31,7 +31,8 @@ const MOVED: u16 = 0xC000;
 const LOCK_FLAGS: u16 = KEY_SHARE_LOCK | EXCLUSIVE_LOCK | XMAX_IS_MULTI;
 
 const KEYS_UPDATED: u16 = 0x2000;
-const HOT_UPDATED: u16 = 0x4000;
+pub const HOT_UPDATED: u16 = 0x4000;
+pub const HEAP_ONLY: u16 = 0x8000;
 
 /// The transaction or multixact that deletes or locks a tuple.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

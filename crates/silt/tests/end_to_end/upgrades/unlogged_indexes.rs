@@ -105,7 +105,9 @@ async fn no_constraint_rests_on_one_that_may_miss_rows() {
     let (cluster, _) = saved_by_0_2(
         "create function same(n int) returns int immutable language plpgsql as 'begin return n; end';
         create unlogged table seats (n int, exclude using hash (same(n) with =));
-        insert into seats values (1)",
+        update pg_index set indisready = false where indrelid = 'seats'::regclass;
+        insert into seats values (1);
+        update pg_index set indisready = true where indrelid = 'seats'::regclass",
     )
     .await;
     for _ in 0..2 {
@@ -121,6 +123,20 @@ async fn no_constraint_rests_on_one_that_may_miss_rows() {
 }
 
 #[tokio::test]
+async fn one_of_a_constraint_that_lacks_a_row_is_rebuilt() {
+    let (cluster, _) = saved_by_0_2(
+        "create unlogged table seats (n int, note int, exclude using hash (n with =));
+        update pg_index set indisready = false where indrelid = 'seats'::regclass;
+        insert into seats values (1), (null);
+        update pg_index set indisready = true where indrelid = 'seats'::regclass;
+        set enable_indexscan = off; set enable_bitmapscan = off; update seats set note = 1",
+    )
+    .await;
+    let conflict = connect(&cluster, "main").await.try_rows("insert into seats values (1)").await;
+    assert!(conflict.unwrap_err().contains("exclusion constraint"));
+}
+
+#[tokio::test]
 async fn a_large_one_of_a_constraint_leaves_the_others_their_share() {
     let builder = Cluster::builder().setting("SILT_SCRATCH_LIMIT", "64MiB");
     let cluster = builder.setting("SILT_PLANTED_BUG", "stops-of-0.2").start().await;
@@ -129,6 +145,10 @@ async fn a_large_one_of_a_constraint_leaves_the_others_their_share() {
     for step in [
         "create unlogged table seats (n int, exclude using hash (n with =) with (fillfactor = 10))",
         "insert into seats select generate_series(1, 90000)",
+        // A sound one would not be rebuilt.
+        "update pg_index set indisready = false where indrelid = 'seats'::regclass;
+        insert into seats values (0);
+        update pg_index set indisready = true where indrelid = 'seats'::regclass",
         SET_UP,
     ] {
         session.execute(step).await;
@@ -152,14 +172,62 @@ async fn a_rebuild_that_ends_its_session_locks_nobody_out() {
     cluster.connect("shop/main").await.execute("select").await;
 }
 
-/// An open bug: see the README's known issues.
 #[tokio::test]
-#[should_panic(expected = "cannot be set aside")]
-async fn a_prepared_drop_locks_nobody_out() {
-    let drop = "begin; drop table jobs; prepare transaction 'holder'";
-    let (cluster, _) = saved_by_0_2(drop).await;
-    connect(&cluster, "main").await;
+async fn a_prepared_drop_locks_nobody_out_and_its_rollback_brings_no_suspect_back() {
+    const SEARCHES: [&str; 3] = ["id = 3", "array[id] @> '{3}'", "queue = 3"];
+    let (cluster, _) = saved_by_0_2(
+        "begin; drop table jobs;
+        create unlogged table jobs as select g id, g queue from generate_series(1, 1000) g;
+        create index on jobs using hash (id);
+        create index on jobs using gin ((array[id]));
+        create index on jobs using bloom (queue); commit;
+        begin; drop table jobs; prepare transaction 'holder'",
+    )
+    .await;
+    let admin = connect(&cluster, "main").await;
     Session::try_connect(&cluster.url("shop/main").await).await.unwrap();
+    admin.execute("rollback prepared 'holder'").await;
+    for is_rebuilt in [false, false, true] {
+        let session = connect(&cluster, "main").await;
+        session.execute("set enable_seqscan = off; set jit = off").await;
+        if is_rebuilt {
+            session.execute("reindex table jobs").await;
+        }
+        for search in SEARCHES {
+            let found = session.try_rows(&format!("select id from jobs where {search}")).await;
+            assert_eq!(found.ok(), is_rebuilt.then(|| vec!["3".to_owned()]), "{search}");
+        }
+        assert_eq!(session.number("select sum(id + queue)::int from jobs").await, 1_001_000);
+        cluster.silt("compute stop shop/main").await;
+    }
+}
+
+#[tokio::test]
+async fn a_sound_one_of_a_constraint_is_kept_though_no_scratch_could_rebuild_it() {
+    let cluster = Cluster::builder().setting("SILT_PLANTED_BUG", "stops-of-0.2").start().await;
+    let session = cluster.create_tenant("shop").await;
+    for step in [
+        "create unlogged table seats (n int, note int,
+            exclude using hash (n with =) with (fillfactor = 10) where (n is distinct from 0))
+            with (autovacuum_enabled = off, fillfactor = 90)",
+        "insert into seats select generate_series(1, 90000)",
+        // None of these leaves a live row that needs an entry of its own.
+        "insert into seats values (null), (0), (0); update seats set note = 1 where n < 4",
+    ] {
+        session.execute(step).await;
+    }
+    assert!(session.number("select pg_indexes_size('seats')").await > 16 << 20);
+    cluster.silt("compute stop shop/main").await;
+    cluster.kill_node("compute-1").await;
+    let mut start = cluster.command("node start compute-1");
+    run(start.env("SILT_PLANTED_BUG", "").env("SILT_SCRATCH_LIMIT", "12MiB")).await.success();
+
+    let session = connect(&cluster, "main").await;
+    assert_eq!(session.rows(INVALID).await, [""; 0]);
+    session.execute("insert into seats values (-1)").await;
+    let conflict = session.try_rows("insert into seats values (77777)").await.unwrap_err();
+    assert!(conflict.contains("exclusion constraint"), "{conflict}");
+    assert!(session.try_rows("reindex table seats").await.is_err(), "the scratch is too large");
 }
 
 #[tokio::test]
