@@ -130,11 +130,10 @@ impl Host {
     async fn answer(self: Arc<Self>, incoming: Incoming) {
         if incoming.protocol == compute::PROTOCOL {
             compute::serve(incoming, Arc::new(Calls(self))).await;
-        } else if incoming.protocol == compute::SESSION {
-            let attach = waits::operation("attach", self.attach(incoming));
-            if let Some(Err(error)) = self.node.stopping().run_until_cancelled(attach).await {
-                tracing::debug!(%error, "a session failed");
-            }
+        } else if incoming.protocol == compute::SESSION
+            && let Err(error) = waits::operation("attach", self.attach(incoming)).await
+        {
+            tracing::debug!(%error, "a session failed");
         }
     }
 

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 
 use silt_base::{ComputeId, Error, Result, TimelineId};
 use silt_log_client::Writer;
+use silt_wire::protocol::compute::host_is_stopping;
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
@@ -90,7 +91,7 @@ impl Roster {
         match self.find(id) {
             Ok(entry) => Ok((entry, false)),
             Err(over) if self.endings.contains_key(&id) => Err(over),
-            Err(_) if self.is_closed => Err(Error::busy("the compute host is stopping")),
+            Err(_) if self.is_closed => Err(host_is_stopping()),
             Err(_) => {
                 let entry = Arc::new(Entry { writes, ..Entry::default() });
                 self.entries.insert(id, entry.clone());

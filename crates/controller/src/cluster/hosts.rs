@@ -68,6 +68,18 @@ pub fn host<'a>(roster: &'a Roster, hints: PlacementHints) -> Result<&'a Known> 
     best.ok_or_else(|| Error::busy("every compute host is full; retry later"))
 }
 
+/// Whether [`host`] has failed with `error` only because a host had not finished starting.
+pub fn is_worth_waiting(roster: &Roster, error: &Error) -> bool {
+    let will_serve = |node: &Known| {
+        matches!(node.health, Health::Up | Health::Starting) && !node.row.is_draining
+    };
+    *error == none_is_up() && roster.of(Role::Compute).any(will_serve)
+}
+
+fn none_is_up() -> Error {
+    Error::unavailable("no compute host is up")
+}
+
 /// The host of a tenant's forks while no host is busy.
 pub fn home(roster: &Roster, tenant: TenantId) -> Option<NodeName> {
     let hosts = roster.of(Role::Compute).filter(|node| node.takes_work());
@@ -103,7 +115,7 @@ fn fittest<'a>(roster: &'a Roster, hints: PlacementHints) -> Result<Vec<&'a Know
     let mut hosts =
         Vec::from_iter(roster.of(Role::Compute).filter(|it| it.takes_work() || is_leaving(it)));
     if hosts.is_empty() {
-        return Err(Error::unavailable("no compute host is up"));
+        return Err(none_is_up());
     }
     if let Some(version) = postgres {
         hosts.retain(|node| may_have(node, version));

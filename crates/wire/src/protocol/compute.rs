@@ -91,6 +91,11 @@ pub fn unlogged_data_lost(cause: impl Display) -> Error {
     Error::conflict(format_args!("{loss}: {cause}"))
 }
 
+/// How a host that is about to exit refuses a start.
+pub fn host_is_stopping() -> Error {
+    Error::busy("the compute host is stopping")
+}
+
 /// The end of what one compute's Postgres has logged. Object storage keeps these too, as JSON.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ServerLog {

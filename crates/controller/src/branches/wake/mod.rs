@@ -12,7 +12,7 @@ use silt_base::{
     Result, waits,
 };
 use silt_wire::Secrets;
-use silt_wire::protocol::compute::ComputeInfo;
+use silt_wire::protocol::compute::{ComputeInfo, host_is_stopping};
 use silt_wire::protocol::control::{Login, Lookup, Password};
 
 pub use self::announcements::Announcements;
@@ -232,7 +232,17 @@ impl Waker {
             let has_choice = declined.len() < DECLINES_MAX && self.has_other_host(postgres, &tried);
             let shunned = if has_choice { &tried } else { &avoid };
             let hints = PlacementHints { gateway, avoid: shunned, ..PlacementHints::default() };
-            let (Reserved { compute, fresh }, branch) = self.reserve(path, occasion, hints).await?;
+            let (Reserved { compute, fresh }, branch) =
+                match self.reserve(path, occasion, hints).await {
+                    Err(error)
+                        if began.elapsed() <= PATIENCE
+                            && hosts::is_worth_waiting(&self.nodes.roster(), &error) =>
+                    {
+                        tokio::time::sleep(PAUSE_FOR_HOST).await;
+                        continue;
+                    }
+                    reserved => reserved?,
+                };
             let is_fresh = fresh.is_some();
             postgres = fresh.as_ref().map(|it| it.timeline.tenant.postgres).or(postgres);
             tried.push(compute.host);
@@ -258,7 +268,7 @@ impl Waker {
                 Attempt::Elsewhere(error) => {
                     avoid.push(compute.host);
                     if !self.has_other_host(postgres, &avoid) {
-                        if error.kind() == ErrorKind::Busy {
+                        if error.kind() == ErrorKind::Busy && error != host_is_stopping() {
                             return Err(error);
                         }
                         // The only host may be restarting.

@@ -9,6 +9,8 @@ use tokio::time::sleep;
 use super::compute_of;
 use super::slow_stops::{COUNT, JOBS, connect_patiently, descendants_called, until_cut_off};
 
+const WITH_REFUSALS: &str = "info,silt_gateway=debug";
+
 /// `shop/main` with unlogged rows, whose stop lasts until its checkpointer is continued.
 struct Stalling {
     session: Session,
@@ -95,4 +97,66 @@ async fn another_tenant_gets_the_place_of_a_stalled_stop() {
     };
     tokio::join!(cluster.silt("compute stop shop/main"), enter);
     assert_eq!(busy.number("select 1").await, 1);
+}
+
+/// Logs in during the stop that `stop` begins, which takes longer than a gateway tries a silent host.
+async fn log_in_during_a_long_stop(cluster: &Cluster, stop: impl Future<Output = ()>) {
+    let Stalling { session, checkpointer, .. } = stalling(cluster).await;
+    let url = cluster.url("shop/main").await;
+    let go_on = async {
+        sleep(Duration::from_secs(13)).await;
+        try_send_signal(checkpointer, Signal::CONT);
+    };
+    let log_in = async {
+        until_cut_off(&session).await;
+        tokio::join!(Session::try_connect(&url), go_on).0
+    };
+    assert_eq!(tokio::join!(stop, log_in).1.unwrap().number(COUNT).await, 1000);
+    assert_eq!(refusals(cluster), 0);
+}
+
+/// The tests' driver would hide one by trying the URL's next address, which libpq does not do.
+fn refusals(cluster: &Cluster) -> usize {
+    cluster.log_of("gateway-1").matches("refused a client").count()
+}
+
+#[tokio::test]
+async fn a_login_waits_for_a_long_stop() {
+    let cluster = Cluster::builder().setting("SILT_LOG", WITH_REFUSALS).start().await;
+    let stop = async { drop(cluster.silt("compute stop shop/main").await) };
+    log_in_during_a_long_stop(&cluster, stop).await;
+}
+
+#[tokio::test]
+async fn a_login_waits_for_a_long_stop_on_a_stopping_host() {
+    let builder = Cluster::builder().arguments("--compute-hosts 2");
+    let cluster = builder.setting("SILT_LOG", WITH_REFUSALS).start().await;
+    let stop = async {
+        let host = compute_of(&cluster, "main").await.unwrap().host.to_string();
+        send_signal(cluster.pid_of(&host), Signal::INT);
+    };
+    log_in_during_a_long_stop(&cluster, stop).await;
+}
+
+#[tokio::test]
+async fn a_login_waits_for_the_restart_of_the_only_host() {
+    let cluster = Cluster::builder().setting("SILT_LOG", WITH_REFUSALS);
+    let cluster = cluster.setting("SILT_DOWN_AFTER", "60s").start().await;
+    cluster.silt("tenant create late").await;
+    let url = cluster.url("late/main").await;
+    let Stalling { session, checkpointer, .. } = stalling(&cluster).await;
+    let restart = async {
+        cluster.silt("node stop compute-1").await;
+        cluster.start_node("compute-1").await;
+    };
+    let go_on = async {
+        sleep(Duration::from_secs(1)).await;
+        try_send_signal(checkpointer, Signal::CONT);
+    };
+    let log_in = async {
+        until_cut_off(&session).await;
+        tokio::join!(Session::try_connect(&url), go_on).0
+    };
+    tokio::join!(restart, log_in).1.unwrap();
+    assert_eq!(refusals(&cluster), 0);
 }
