@@ -8,7 +8,16 @@
 A model's review of that fix found that a new origin could inherit a dropped one's progress for good, so that its client would skip changes.
 Postgres logs a drop only for an origin that has state in memory, and a compute of 0.2 starts with none. Ids are reused, and a commit never lowers the progress.
 
-**Open.** A fix must follow origins only in the WAL of computes that were given the file, and distrust the value after any start or ingest by 0.2.
-A filter by `pg_replication_origin` would miss a drop and a create that both ran on 0.2. A file that is saved at a clean stop would be stale after a kill, and in a fork.
+**Fix.** The same, but ingest follows origins only from the first checkpoint of a compute that is given the file. That checkpoint has a mark in four bytes of padding.
+Controllers ask for it from cluster version 6 on, after which no node of 0.2 can run. So the value starts empty when Postgres's memory does, and follows from the WAL alone.
 
-**Test.** `scripts/open-bugs/stop_forgets_replication_origins.py`.
+**Not chosen.** Letting page servers go by the cluster version would also follow the WAL of 0.2 that they ingest later. A filter by `pg_replication_origin` would miss a drop and a create
+that both ran on 0.2. A file that is saved at a clean stop would be stale after a kill, and in a fork.
+
+**Cost.** A start reads one more key, in the same round trip. A commit with an origin stores a few bytes more.
+A compute that started before the upgrade was finished still forgets its origins, once.
+
+**Open for imports of files.** An image would have to hold the source's file as this value, and only in a cluster at version 6. That was not tried.
+
+**Tests.** `replication_origins_keep_their_progress`, `progress_is_kept_from_the_first_start_after_the_upgrade_is_finished`.
+`an_import_keeps_the_progress_of_replication_origins` is expected to fail.

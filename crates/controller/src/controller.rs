@@ -35,7 +35,7 @@ pub struct Controller {
     pub audit_log: AuditLog,
     pub server_logs: ServerLogs,
     pub marks: Marks,
-    pub version: VersionKeeper,
+    pub version: Arc<VersionKeeper>,
     pub nodes: Arc<Nodes>,
     pub shards: Arc<Shards>,
     pub history: Arc<History>,
@@ -116,6 +116,7 @@ impl Controller {
         ));
         let logins = Arc::new(shared.logins(&node, options));
         let uploader = Arc::new(shared.uploader());
+        let version = Arc::new(VersionKeeper::new(shared.rows.clone()));
         Self {
             admission: Admission::new(options.requests_max),
             tokens: Tokens {
@@ -125,11 +126,11 @@ impl Controller {
             },
             audit_log: from_shared!(shared, AuditLog { rows, objects }),
             server_logs: from_shared!(shared, ServerLogs { rows, objects, computes }),
-            version: VersionKeeper::new(shared.rows.clone()),
+            version: version.clone(),
             marks: Marks::new(shared.rows.clone()),
             empty_images: from_shared!(shared, EmptyImages { rows, objects; default_postgres: options.default_postgres, turn: Arc::default() }),
             transfers: shared.transfers(options),
-            waker: shared.waker(&node, logins.clone()),
+            waker: shared.waker(&node, logins.clone(), version),
             uploader: uploader.clone(),
             rescuer: from_shared!(shared, Rescuer { rows, nodes, memberships, shards, history, computes, branches, objects; uploader }),
             cleaner: shared.cleaner(),
@@ -225,12 +226,12 @@ impl Shared {
         from_shared!(self, Logins { nodes; node, gateway_address })
     }
 
-    fn waker(&self, node: &Node, logins: Arc<Logins>) -> Waker {
+    fn waker(&self, node: &Node, logins: Arc<Logins>, version: Arc<VersionKeeper>) -> Waker {
         let secrets = node.secrets().clone();
         let announcements = Arc::new(Announcements::new(self.history.search.clone()));
         from_shared!(self, Waker {
             nodes, memberships, shards, computes, branches, history;
-            rows: self.rows.speculative(), logins, secrets, announcements
+            rows: self.rows.speculative(), logins, secrets, announcements, version
         })
     }
 

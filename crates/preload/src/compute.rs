@@ -100,8 +100,7 @@ impl Compute {
         }
         let is_writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
         let target = match name {
-            Name::Discarded if is_writable => Target::Discarded,
-            Name::Discarded => return Err(Errno::NOENT),
+            Name::Discarded => Target::Discarded,
             Name::WalSegment(start) => Target::Wal(*start),
             Name::Paged(path) => {
                 let is_new_relation = flags.contains(OFlags::EXCL) && path.begins_relation();

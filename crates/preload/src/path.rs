@@ -9,7 +9,7 @@ pub const WAL_DIRECTORY: &str = "pg_wal";
 pub const WAL_SEGMENT_BYTES: u64 = 16 << 20;
 pub const NOTIFICATIONS: &str = "pg_notify";
 /// Every checkpoint writes the progress of replication origins under the first of these names, and
-/// renames it. It PANICs if it cannot, and only a later start would read the file.
+/// renames it. It PANICs if it cannot, and a later start gets the file from storage.
 pub const ORIGINS_FILES: [&str; 2] =
     ["pg_logical/replorigin_checkpoint.tmp", "pg_logical/replorigin_checkpoint"];
 pub const TABLESPACES: &str = "pg_tblspc";

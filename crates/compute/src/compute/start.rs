@@ -65,6 +65,9 @@ impl Origin {
             None => open(lsn).await?,
         };
         let access = if role.writer().is_some() { Access::Write } else { Access::Read };
+        if spec.follows_origins {
+            snapshot.follow_origins();
+        }
         let boot = snapshot.boot(access, SystemTime::now());
         storage.hides_brin_summaries = !is_repaired && role.writer().is_none();
         let has_stale_brin = !is_repaired && role.writer().is_some();

@@ -147,6 +147,7 @@ impl Snapshot {
         let end = after + run.len() as u64;
         let start = layout::skip_header(end);
         let checkpoint = Checkpoint::new(start, self.next_xid, self.counters, now);
+        let checkpoint = Checkpoint { follows_origins: self.origins.is_some(), ..checkpoint };
         let record = checkpoint.shutdown_record(last_start);
         run.extend(layout::lay_out(version, &record, end, self.control.system_identifier));
         let run = Bytes::from(run);
@@ -198,6 +199,10 @@ impl Snapshot {
                 settings.push((name, count.div_ceil(prepared).to_string()));
             }
         }
+        if let Some(origins) = self.origins.as_ref().filter(|it| it.count() > 0) {
+            let slots = origins.count().max(settings::ORIGINS_MIN);
+            settings.push((settings::origin_slots(self.control.version), slots.to_string()));
+        }
         if self.control.parameters.tracks_commit_times {
             settings.push(("track_commit_timestamp", "on".into()));
         }
@@ -240,6 +245,9 @@ impl Snapshot {
             let name = path::prepared_name(key.object, self.next_xid, version);
             SmallFile::new(format!("{}/{name}", path::PREPARED), state.clone())
         }));
+        if let Some(origins) = self.origins.as_ref().filter(|it| it.count() > 0) {
+            files.push(SmallFile::new(path::ORIGINS_FILE, origins.file()));
+        }
         files
     }
 

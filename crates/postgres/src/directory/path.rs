@@ -11,6 +11,7 @@ use crate::{Fork, PageId, RelationFile};
 /// A fork is cut into files of one gigabyte.
 pub const FILE_BLOCKS: u32 = 131_072;
 pub const CONTROL_FILE: &str = "global/pg_control";
+pub const ORIGINS_FILE: &str = "pg_logical/replorigin_checkpoint";
 pub const VERSION_FILE: &str = "PG_VERSION";
 pub const RELATION_MAP_FILE: &str = "pg_filenode.map";
 pub const TABLESPACES: &str = "pg_tblspc";

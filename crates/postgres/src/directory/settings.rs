@@ -64,7 +64,7 @@ pub fn origin_slots(version: PostgresVersion) -> &'static str {
 
 /// Whether a stored state only needs this setting to be high enough, so that an operator's may be higher.
 pub fn is_minimum(name: &str) -> bool {
-    LOCK_TABLES.contains(&name)
+    LOCK_TABLES.contains(&name) || ORIGIN_SLOTS.contains(&name)
 }
 
 /// The `options` of Silt's own sessions. They outrank whatever was set for the role or the database.

@@ -10,7 +10,7 @@ use super::path::{self, FILE_BLOCKS, RelationPath};
 use crate::key::{self, Database};
 use crate::page::PAGE_BYTES;
 use crate::slru::{Outcome, SEGMENT_PAGES, Slru, outcome_in, outcome_key};
-use crate::state::{self, CleanStop, Control, Counters, NextXid, Running};
+use crate::state::{self, CleanStop, Control, Counters, NextXid, Origins, Running};
 use crate::store::scan_all;
 use crate::wal::{Boundary, DIRECTORIES_MAX};
 use crate::{Fork, PageId, Store, history};
@@ -30,6 +30,7 @@ pub struct Snapshot {
     pub(super) control: Control,
     pub(super) counters: Counters,
     pub(super) next_xid: NextXid,
+    pub(super) origins: Option<Origins>,
     /// Every tablespace, database and prepared transaction, ascending.
     pub(super) skeleton: Vec<(Key, Bytes)>,
     /// Those that have aborted and still have their state, as earlier releases allowed. Postgres
@@ -76,11 +77,12 @@ impl Snapshot {
 
     /// The same for a timeline with at most `directories_max` databases and tablespaces.
     pub async fn read_up_to(store: &impl Store, at: Lsn, directories_max: usize) -> Result<Self> {
-        let (control, last_record, counters, next_xid, running, stop, mut skeleton) = futures::try_join!(
+        let (control, last_record, counters, next_xid, running, origins, stop, mut skeleton) = futures::try_join!(
             state::read(store, at),
             history::last_record(store, at),
             state::read(store, at),
             state::read(store, at),
+            state::read_if_present(store, at),
             state::read_if_present(store, at),
             state::read_if_present::<CleanStop>(store, at),
             store.scan(key::DIRECTORIES, at, directories_max + 1)
@@ -103,10 +105,17 @@ impl Snapshot {
             control,
             counters,
             next_xid,
+            origins,
             skeleton,
             stale_prepared,
             unlogged_epoch,
         })
+    }
+
+    /// Has ingest follow [`Origins`] from this start on, for good. No node may be of a release that
+    /// does not.
+    pub fn follow_origins(&mut self) {
+        self.origins.get_or_insert_default();
     }
 
     /// All that [`Self::list`] needs. The rest can take hundreds of megabytes.

@@ -6,7 +6,7 @@ use super::{Before, Output};
 use crate::slru::{Outcome, Patches, Slru};
 use crate::state::{
     self, ClockSteps, CommitTime, CommitTimeSpan, Control, Counters, Item, LatestCommit, Misdating,
-    NextXid, Parameters, Running, follows,
+    NextXid, Origins, Parameters, Running, follows,
 };
 use crate::wal::checkpoint::Checkpoint;
 use crate::wal::effect::{Effect, Ending, TransactionEffect};
@@ -20,21 +20,33 @@ pub struct Transactions {
     clock_steps: ClockSteps,
     misdating: Misdating,
     running: Option<Running>,
+    origins: Option<Origins>,
 }
 
 impl Transactions {
     pub async fn read(&Before { store, at }: &Before<'_, impl Store>) -> Result<Self> {
-        let (control, counters, next_xid, latest_commit, clock_steps, misdating, running) = futures::try_join!(
-            state::read(store, at),
-            state::read(store, at),
-            state::read(store, at),
-            state::read(store, at),
-            state::read(store, at),
-            state::read_if_present(store, at),
-            state::read_if_present(store, at)
-        )?;
+        let (control, counters, next_xid, latest_commit, clock_steps, misdating, running, origins) =
+            futures::try_join!(
+                state::read(store, at),
+                state::read(store, at),
+                state::read(store, at),
+                state::read(store, at),
+                state::read(store, at),
+                state::read_if_present(store, at),
+                state::read_if_present(store, at),
+                state::read_if_present(store, at)
+            )?;
         let misdating = misdating.unwrap_or_default();
-        Ok(Self { control, counters, next_xid, latest_commit, clock_steps, misdating, running })
+        Ok(Self {
+            control,
+            counters,
+            next_xid,
+            latest_commit,
+            clock_steps,
+            misdating,
+            running,
+            origins,
+        })
     }
 
     /// Applies one record, which transaction `xid` wrote and which ends at `end`.
@@ -50,6 +62,7 @@ impl Transactions {
                 self.note_commit_time(ending, next_xid);
                 self.latest_commit.last_end = Some(end);
             }
+            self.follow_origins(effect, output);
             if self.control != control {
                 output.item(&self.control);
             }
@@ -74,7 +87,7 @@ impl Transactions {
     fn apply_effect(&mut self, effect: &TransactionEffect, output: &mut Output) {
         match *effect {
             TransactionEffect::End(ref ending) => self.end(ending, output),
-            TransactionEffect::Prepare { xid, subtransactions, state } => {
+            TransactionEffect::Prepare { xid, subtransactions, state, .. } => {
                 self.next_xid.pass(xid);
                 for xid in subtransactions {
                     self.next_xid.pass(u32::from_le_bytes(*xid));
@@ -114,8 +127,21 @@ impl Transactions {
                 let running = self.running.insert(Running::new(xids, next, self.next_xid));
                 output.write(Running::KEY, Value::Image(running.encode()));
             }
+            TransactionEffect::Origin(..) => {}
             TransactionEffect::NextOid(oid) => self.counters.next_oid = oid,
             TransactionEffect::Parameters(parameters) => self.set_parameters(parameters, output),
+        }
+    }
+
+    fn follow_origins(&mut self, effect: &TransactionEffect, output: &mut Output) {
+        let has_changed = match &mut self.origins {
+            Some(origins) => effect.origin_progress().is_some_and(|(id, it)| origins.apply(id, it)),
+            None => {
+                matches!(effect, TransactionEffect::Checkpoint { body, .. } if body.follows_origins)
+            }
+        };
+        if has_changed {
+            output.write(Origins::KEY, Value::Image(self.origins.get_or_insert_default().encode()));
         }
     }
 

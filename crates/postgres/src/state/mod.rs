@@ -5,6 +5,7 @@
 
 mod counters;
 mod fingerprint;
+mod origins;
 mod running;
 
 use std::time::{Duration, SystemTime};
@@ -16,6 +17,7 @@ use silt_base::{Error, Key, Lsn, PostgresVersion, Result};
 
 pub use self::counters::{CommitTimeSpan, Counters, NextXid, follows};
 pub use self::fingerprint::Fingerprint;
+pub use self::origins::{Origins, Progress};
 pub use self::running::Running;
 use crate::legacy::short_items;
 pub(crate) use crate::legacy::{ClockSteps, Misdating};
@@ -25,8 +27,8 @@ use crate::{Store, key};
 /// The version of all that this crate stores: keys, values and deltas.
 const FORMAT: u8 = 3;
 
-/// A value with a key of its own, which every timeline has at every position. Only [`Running`]
-/// and [`Misdating`] can be absent.
+/// A value with a key of its own, which every timeline has at every position. Only [`Running`],
+/// [`CleanStop`], [`Misdating`] and [`Origins`] can be absent.
 pub trait Item: Serialize + DeserializeOwned {
     const KEY: Key;
 
@@ -75,7 +77,8 @@ items!(
     5 => ClockSteps,
     16 => Running,
     24 => CleanStop,
-    17 => Misdating
+    17 => Misdating,
+    18 => Origins
 );
 
 /// What `pg_control` says of the cluster, apart from its last checkpoint.

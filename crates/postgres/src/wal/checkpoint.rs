@@ -11,6 +11,9 @@ use super::record::{self, Manager};
 use crate::reader::Reader;
 use crate::state::{CommitTimeSpan, Counters, NextXid, Parameters};
 
+/// Takes the place of padding, which Postgres zeroes and never reads.
+const FOLLOWS_ORIGINS: u32 = u32::from_le_bytes(*b"orig");
+
 #[derive(Clone, Copy, Debug)]
 pub struct Checkpoint {
     /// Where recovery would begin: for a shutdown checkpoint, at its own record.
@@ -21,12 +24,14 @@ pub struct Checkpoint {
     pub counters: Counters,
     /// In seconds since 1970.
     pub time: u64,
+    /// Whether its compute is given the stored [`Origins`](crate::state::Origins).
+    pub follows_origins: bool,
 }
 
 impl Checkpoint {
     pub fn new(redo: Lsn, next_xid: NextXid, counters: Counters, now: SystemTime) -> Self {
         let time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
-        Self { redo, timeline: POSTGRES_TIMELINE, next_xid, counters, time }
+        Self { redo, timeline: POSTGRES_TIMELINE, next_xid, counters, time, follows_origins: false }
     }
 
     /// Only plausible enough for a `pg_control` that a backup label will overrule.
@@ -42,7 +47,7 @@ impl Checkpoint {
         let (next_oid, next_multi, next_member) = (reader.u32()?, reader.u32()?, reader.u32()?);
         let (oldest_xid, oldest_xid_database) = (reader.u32()?, reader.u32()?);
         let (oldest_multi, oldest_multi_database) = (reader.u32()?, reader.u32()?);
-        let time = reader.skip(4)?.u64()?;
+        let (follows_origins, time) = (reader.u32()? == FOLLOWS_ORIGINS, reader.u64()?);
         let span = CommitTimeSpan { oldest: reader.u32()?, newest: reader.u32()? };
         // The oldest running transaction.
         reader.skip(8)?;
@@ -57,7 +62,7 @@ impl Checkpoint {
             oldest_member: next_member,
             commit_times: (span.oldest != 0).then_some(span),
         };
-        Ok(Self { redo, timeline, next_xid, counters, time })
+        Ok(Self { redo, timeline, next_xid, counters, time, follows_origins })
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -82,7 +87,7 @@ impl Checkpoint {
         ] {
             body.put_u32_le(counter);
         }
-        body.put_bytes(0, 4);
+        body.put_u32_le(if self.follows_origins { FOLLOWS_ORIGINS } else { 0 });
         body.put_u64_le(self.time);
         body.put_u32_le(span.oldest);
         body.put_u32_le(span.newest);

@@ -117,3 +117,8 @@ pub mod btree {
     pub const REUSE_PAGE: u8 = 0xD0;
     pub const UPDATE_META: u8 = 0xE0;
 }
+
+pub mod origin {
+    pub const SET: u8 = 0x00;
+    pub const DROP: u8 = 0x10;
+}

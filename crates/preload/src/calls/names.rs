@@ -15,12 +15,12 @@ use crate::path::TABLESPACES;
 interpose! { compute;
     /// `open` is variadic, but on Linux's 64-bit ABIs a third integer is passed the same way.
     fn [open, open64](path: *const c_char, flags: c_int, mode: c_uint) -> c_int {
-        Some(compute.open(&name(compute, path)?, OFlags::from_bits_retain(flags as u32)))
+        open_name(compute, path, flags)
     }
 
     /// What `_FORTIFY_SOURCE` makes of an `open` whose flags are not constant.
     fn [__open_2, __open64_2](path: *const c_char, flags: c_int) -> c_int {
-        Some(compute.open(&name(compute, path)?, OFlags::from_bits_retain(flags as u32)))
+        open_name(compute, path, flags)
     }
 
     fn [access](path: *const c_char, mode: c_int) -> c_int {
@@ -56,6 +56,15 @@ interpose! { compute;
     /// Storage cannot follow a tablespace outside the data directory.
     fn [symlink](target: *const c_char, path: *const c_char) -> c_int {
         relative(compute, path)?.starts_with(TABLESPACES).then_some(Err(Errno::OPNOTSUPP))
+    }
+}
+
+/// A start reads the real file that its host has made, even if later versions are discarded.
+unsafe fn open_name(compute: &Compute, path: *const c_char, flags: c_int) -> Option<Result<c_int>> {
+    let flags = OFlags::from_bits_retain(flags as u32);
+    match unsafe { name(compute, path) }? {
+        Name::Discarded if !flags.intersects(OFlags::WRONLY | OFlags::RDWR) => None,
+        name => Some(compute.open(&name, flags)),
     }
 }
 

@@ -39,6 +39,9 @@ pub struct ComputeSpec {
     /// `app` may not log in while it is a superuser.
     #[serde(default)]
     pub is_app_ordinary: bool,
+    /// Every node keeps the progress of replication origins, and always will.
+    #[serde(default)]
+    pub follows_origins: bool,
     /// The term of a claim whose holder has let go, or zero.
     pub released_claim: Term,
     /// Another host can be asked. One that is short of memory then answers `Conflict` soon, and

@@ -25,6 +25,7 @@ use crate::cluster::{Memberships, Nodes, Shards, Verified, placement, set_member
 use crate::computes::Computes;
 use crate::history::History;
 use crate::metrics::METRICS;
+use crate::migrations::VersionKeeper;
 use crate::rows::{
     Announcement, Branch, Compute, Decision, Holder, Receipt, RequestId, Rows, Slot, Tenant,
     Timeline, Transaction, Unconfirmed,
@@ -75,6 +76,7 @@ pub struct Waker {
     pub logins: Arc<Logins>,
     pub secrets: Secrets,
     pub announcements: Arc<Announcements>,
+    pub version: Arc<VersionKeeper>,
 }
 
 impl Waker {

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use silt_base::waits::{self, Waits};
-use silt_base::{BootId, Error, ErrorKind, Lsn, Result, Term, planted};
+use silt_base::{BootId, ClusterVersion, Error, ErrorKind, Lsn, Result, Term, planted};
 use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
 use silt_wire::protocol::pages::Routes;
 use silt_wire::{Access, Principal};
@@ -219,6 +219,10 @@ impl Waker {
             true => self.shards.stand_ins(&lineage, &routes),
             false => Vec::new(),
         };
+        let version = match self.version.current() {
+            Some(version) => version,
+            None => self.version.read().await?,
+        };
         Ok(ComputeSpec {
             id,
             label,
@@ -227,7 +231,8 @@ impl Waker {
             is_fork,
             is_protected: branch.is_protected,
             has_superuser: branch.has_superuser,
-            is_app_ordinary: branch.is_app_ordinary,
+            is_app_ordinary: branch.is_app_ordinary && !planted::is_on("starts-of-0.2"),
+            follows_origins: version >= ClusterVersion::RECORDED_ENDINGS,
             is_disposable: branch.disposability == Disposability::Disposable
                 && planted::is_on("forks-are-disposable"),
             released_claim,

@@ -37,8 +37,11 @@ impl<'a> Effect<'a> {
             Standby => {
                 TransactionEffect::decode_standby(record).map_or(Self::None, Self::Transactions)
             }
-            // These serve logical replication, whose state Silt does not keep.
-            ReplicationOrigin | LogicalMessage => Self::None,
+            ReplicationOrigin => {
+                TransactionEffect::decode_origin(record).map_or(Self::None, Self::Transactions)
+            }
+            // Nothing on a branch can decode the log.
+            LogicalMessage => Self::None,
             Storage | Database | Tablespace | RelationMap => {
                 Self::Files(FileEffect::decode(record)?)
             }

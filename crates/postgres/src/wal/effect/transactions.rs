@@ -8,10 +8,10 @@ use crate::format::Format;
 use crate::legacy::ClockError;
 use crate::reader::Reader;
 use crate::slru::{Outcome, Slru};
-use crate::state::Parameters;
+use crate::state::{Parameters, Progress};
 use crate::wal::checkpoint::Checkpoint;
 use crate::wal::layout::POSTGRES_TIMELINE;
-use crate::wal::operation::{multi, standby, status, transaction, xlog};
+use crate::wal::operation::{multi, origin, standby, status, transaction, xlog};
 use crate::wal::record::{self, Manager, Record};
 
 /// The optional parts of a commit or an abort.
@@ -27,12 +27,12 @@ const HAS_DROPPED_STATISTICS: u32 = 1 << 8;
 /// The sizes of the entries of those parts that are skipped.
 const DATABASE_BYTES: usize = 8;
 pub const INVALIDATION_BYTES: usize = 16;
-const ORIGIN_POSITION_BYTES: usize = 8;
 
 const PREPARE_MAGIC: u32 = 0x57F9_4534;
 const PREPARE_HEADER_BYTES: usize = 72;
 const PREPARE_SUBTRANSACTIONS_AT: usize = 28;
 const PREPARE_NAME_LENGTH_AT: usize = 54;
+const PREPARE_ORIGIN_LSN_AT: usize = 56;
 
 #[derive(Debug)]
 pub enum TransactionEffect<'a> {
@@ -42,6 +42,8 @@ pub enum TransactionEffect<'a> {
         xid: u32,
         subtransactions: &'a [[u8; 4]],
         state: &'a [u8],
+        origin: u16,
+        origin_lsn: u64,
     },
     /// Each member is a transaction and a lock mode, of four bytes each.
     CreateMulti {
@@ -72,6 +74,7 @@ pub enum TransactionEffect<'a> {
         next: u32,
     },
     NextOid(u32),
+    Origin(u16, Progress),
     Parameters(Parameters),
 }
 
@@ -86,6 +89,7 @@ pub struct Ending<'a> {
     /// When it committed on the server that it was replicated from, or else `time`.
     pub origin_time: i64,
     pub origin: u16,
+    origin_lsn: Option<u64>,
     subtransactions: &'a [[u8; 4]],
     dropped: &'a [[u8; 12]],
 }
@@ -99,7 +103,7 @@ impl<'a> TransactionEffect<'a> {
             (Xlog, _) => return Self::decode_xlog(record),
             (Transaction, operation) => match operation & transaction::MASK {
                 transaction::ASSIGNMENT | transaction::INVALIDATIONS => return Ok(None),
-                transaction::PREPARE => Self::decode_prepare(record.main)?,
+                transaction::PREPARE => Self::decode_prepare(record.main, record.origin)?,
                 _ => Self::End(Ending::decode(record)?),
             },
             (Clog, status::ZERO_PAGE) => Self::ZeroPage(Slru::Xact, main.u32()?),
@@ -142,6 +146,31 @@ impl<'a> TransactionEffect<'a> {
         Some(Self::Running { xids, next })
     }
 
+    /// `xl_replorigin_set` and `xl_replorigin_drop`. Silt 0.2 saved these unread, so an odd one is
+    /// passed over.
+    pub fn decode_origin(record: &Record) -> Option<Self> {
+        let main = &mut Reader::new(record.main);
+        let progress = match record.operation {
+            _ if !record.blocks.is_empty() => return None,
+            origin::SET => Progress::Set(main.u64().ok()?),
+            origin::DROP => Progress::Drop,
+            _ => return None,
+        };
+        Some(Self::Origin(main.u16().ok()?, progress))
+    }
+
+    /// The replication origin that it may concern, and how.
+    pub fn origin_progress(&self) -> Option<(u16, Progress)> {
+        match *self {
+            Self::End(ref ending) => Some((ending.origin, Progress::Advance(ending.origin_lsn?))),
+            Self::Prepare { origin, origin_lsn, .. } => {
+                Some((origin, Progress::Advance(origin_lsn)))
+            }
+            Self::Origin(origin, progress) => Some((origin, progress)),
+            _ => None,
+        }
+    }
+
     /// Records that only follow a recovery are refused: a compute never recovers.
     fn decode_xlog(record: &Record) -> Result<Option<Self>> {
         let main = &mut Reader::new(record.main);
@@ -165,7 +194,7 @@ impl<'a> TransactionEffect<'a> {
         }))
     }
 
-    fn decode_prepare(state: &'a [u8]) -> Result<Self> {
+    fn decode_prepare(state: &'a [u8], origin: u16) -> Result<Self> {
         let at = |offset| Reader::new(state.get(offset..).unwrap_or_default());
         let mut header = at(0);
         let (magic, file_length, xid) = (header.u32()?, header.u32()?, header.u32()?);
@@ -176,7 +205,8 @@ impl<'a> TransactionEffect<'a> {
         let count = at(PREPARE_SUBTRANSACTIONS_AT).u32()? as usize;
         let name_bytes = usize::from(at(PREPARE_NAME_LENGTH_AT).u16()?).next_multiple_of(8);
         let subtransactions = at(PREPARE_HEADER_BYTES + name_bytes).take(count * 4)?.as_chunks().0;
-        Ok(Self::Prepare { xid, subtransactions, state })
+        let origin_lsn = at(PREPARE_ORIGIN_LSN_AT).u64()?;
+        Ok(Self::Prepare { xid, subtransactions, state, origin, origin_lsn })
     }
 }
 
@@ -237,8 +267,8 @@ impl<'a> Ending<'a> {
         if has(HAS_PREPARED_NAME) {
             while main.u8()? != 0 {}
         }
-        let origin_time =
-            if has(HAS_ORIGIN) { main.skip(ORIGIN_POSITION_BYTES)?.u64()? as i64 } else { time };
+        let origin_lsn = has(HAS_ORIGIN).then(|| main.u64()).transpose()?;
+        let origin_time = if has(HAS_ORIGIN) { main.u64()? as i64 } else { time };
         let Record { origin, clock_error, .. } = *record;
         Ok(Self {
             xid,
@@ -248,6 +278,7 @@ impl<'a> Ending<'a> {
             clock_error,
             origin_time,
             origin,
+            origin_lsn,
             subtransactions,
             dropped,
         })

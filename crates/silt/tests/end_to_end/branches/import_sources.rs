@@ -272,3 +272,17 @@ async fn a_column_whose_locale_is_missing_is_refused() {
     source.stop().unwrap();
     cluster.silt(&import(&source)).await;
 }
+
+/// An open bug: see the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "its progress")]
+async fn an_import_keeps_the_progress_of_replication_origins() {
+    let (cluster, (mut source, session)) = tokio::join!(Cluster::start(), primary(16));
+    session.execute("SELECT pg_replication_origin_create('feed')").await;
+    session.execute("SELECT pg_replication_origin_advance('feed', '1/5')").await;
+    source.stop().unwrap();
+    cluster.silt(&import(&source)).await;
+    let admin = cluster.connect("shop/main --admin").await;
+    let progress = admin.rows("SELECT remote_lsn FROM pg_replication_origin_status").await;
+    assert_eq!(progress, ["1/5"], "its progress");
+}

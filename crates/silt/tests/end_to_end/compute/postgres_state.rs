@@ -240,3 +240,55 @@ async fn a_commits_time_that_a_freeze_has_dropped_stays_away() {
     cluster.silt("compute stop shop/main").await;
     assert_eq!(Session::connect(&url).await.value(&has_time).await, "f");
 }
+
+#[tokio::test]
+async fn replication_origins_keep_their_progress() {
+    const PROGRESS: &str =
+        "SELECT external_id, remote_lsn FROM pg_replication_origin_status ORDER BY 1";
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    for (name, ending) in [
+        ("committed", "COMMIT"),
+        ("dropped", "COMMIT"),
+        ("prepared", "PREPARE TRANSACTION 'p'"),
+        ("rewound", "COMMIT"),
+    ] {
+        admin.execute(&format!("SELECT pg_replication_origin_create('{name}')")).await;
+        admin.execute(&format!("SELECT pg_replication_origin_session_setup('{name}')")).await;
+        admin
+            .execute("BEGIN; SELECT pg_replication_origin_xact_setup('1/5', now()), lo_create(0)")
+            .await;
+        admin.execute(ending).await;
+        admin.execute("SELECT pg_replication_origin_session_reset()").await;
+    }
+    admin.execute("SELECT pg_replication_origin_advance('rewound', '0/3')").await;
+    admin.execute("SELECT pg_replication_origin_drop('dropped')").await;
+
+    let expected = ["committed|1/5", "prepared|1/5", "rewound|0/3"];
+    assert_eq!(admin.rows(PROGRESS).await, expected);
+    for (step, branch) in [
+        ("branch create shop/fork", "fork"),
+        ("compute stop shop/main", "main"),
+        ("compute stop shop/main --kill", "main"),
+    ] {
+        cluster.silt(step).await;
+        let admin = cluster.connect(&format!("shop/{branch} --admin")).await;
+        assert_eq!(admin.rows(PROGRESS).await, expected, "after {step}");
+    }
+}
+
+/// An open bug: see the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "after a clean stop")]
+async fn a_clean_stop_keeps_command_ids() {
+    const COMMANDS: &str = "SELECT cmin FROM t ORDER BY n";
+    let cluster = Cluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.execute("CREATE TABLE t (n int)").await;
+    main.execute("INSERT INTO t VALUES (0); INSERT INTO t VALUES (1)").await;
+    assert_eq!(main.rows(COMMANDS).await, ["0", "1"]);
+    cluster.silt("compute stop shop/main").await;
+    let main = cluster.connect("shop/main").await;
+    assert_eq!(main.rows(COMMANDS).await, ["0", "1"], "after a clean stop");
+}

@@ -2,6 +2,7 @@
 
 mod old_data;
 mod old_wal;
+mod origins;
 mod release;
 mod time_to_live;
 mod unlogged_indexes;
