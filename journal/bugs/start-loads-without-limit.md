@@ -26,3 +26,9 @@ state is dropped.
 [those limits were put in order](too-many-databases.md).
 
 **Measured.** The most that a shell made its host hold was 765 MiB, with 252 MiB of prepared transactions, the WAL that carries them, an unfinished record of 46 MiB and unread replies.
+
+**What stays open.** No fix was built for these.
+
+- The host's memory for a compute is bounded, but outside `--compute-memory`. A control group charges the process that allocates, and the host serves all computes from one.
+  Lower bounds would refuse prepared transactions and records that Postgres makes. It needs an account for each compute, which is a new feature.
+- A shell can write any well-formed WAL, since it is the branch's Postgres. Storage cannot tell its change of `pg_authid` from an operator's `ALTER ROLE`.

@@ -17,7 +17,8 @@ A host cannot tell whether it is needed, or held to keep the first out. It has t
   A refusal that expires only makes the turns longer.
 - *Start it in the reserve.* When it has grown again, the kernel's memory killer ends one of them, so they still take turns.
 
-Not tried: a limit on each tenant's memory, so that its statement fails instead. A tenant alone could then no longer fill the host.
+A limit on each tenant's memory was weighed, and not built. A fixed one would fail statements that fit today, and `--compute-memory` at half the host already gives that.
+One that is set only after a displacement would have to be a control group's, which kills the sessions too, or each process's, which several sessions pass together.
 
 **Tests.** `two_mains_that_each_fill_the_only_host_do_not_displace_each_other_in_turn` is expected to fail.
 `a_displaced_main_is_not_kept_out_by_the_tenant_that_took_its_memory` takes the same steps, and failed with the refusal.

@@ -1,18 +1,24 @@
 //! A sandbox's working directory as the host uses it. The host may be root, and the sandbox may
 //! have planted anything there, so no path follows a link or leaves the directory.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use rustix::fs::{Mode, OFlags, ResolveFlags};
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, ResolveFlags};
 
 /// The host's own recursion stops here, since a sandbox can nest directories without end.
 const DEPTH_MAX: usize = 16;
+/// Bounds what the host remembers while it measures a tree. Postgres's paths are far shorter.
+const PATH_BYTES_MAX: usize = 256;
 /// What the kernel keeps for each file of a tmpfs, roughly.
 const BYTES_PER_FILE: u64 = 1 << 10;
+/// The unit of `st_blocks`.
+pub const BLOCK_BYTES: u64 = 512;
 
 /// Something to create in a working directory. Its path is relative, and its parent must exist.
 #[derive(Clone, Debug)]
@@ -48,6 +54,40 @@ impl WorkingDirectory {
         })
     }
 
+    /// Whether its tree has no more than this. A part that was made unreadable could hold anything.
+    pub fn fits(&self, bytes_max: u64, files_max: u64) -> bool {
+        use io::ErrorKind::{InvalidFilename, PermissionDenied};
+        let (mut pending, mut bytes, mut files) = (vec![PathBuf::from(".")], 0, 0);
+        let mut visit = |path: PathBuf, pending: &mut Vec<_>| -> io::Result<bool> {
+            let directory = self.resolve(&path, OFlags::DIRECTORY)?;
+            for entry in Dir::read_from(&directory)? {
+                let entry = entry?;
+                let name = OsStr::from_bytes(entry.file_name().to_bytes());
+                let file = match rustix::fs::statat(&directory, name, AtFlags::SYMLINK_NOFOLLOW) {
+                    _ if name == "." || name == ".." => continue,
+                    Err(rustix::io::Errno::NOENT) => continue,
+                    file => file?,
+                };
+                (bytes, files) = (bytes + file.st_blocks as u64 * BLOCK_BYTES, files + 1);
+                if bytes > bytes_max || files > files_max || path.as_os_str().len() > PATH_BYTES_MAX
+                {
+                    return Ok(false);
+                }
+                pending.extend(
+                    FileType::from_raw_mode(file.st_mode).is_dir().then(|| path.join(name)),
+                );
+            }
+            Ok(true)
+        };
+        while let Some(path) = pending.pop() {
+            let visited = visit(path, &mut pending).map_err(|error| error.kind());
+            if matches!(visited, Ok(false) | Err(PermissionDenied | InvalidFilename)) {
+                return false;
+            }
+        }
+        true
+    }
+
     pub fn add(&self, entry: &Entry) -> io::Result<()> {
         let path = entry.path();
         let name = path.file_name().ok_or(io::ErrorKind::InvalidInput)?;
@@ -58,7 +98,7 @@ impl WorkingDirectory {
                 Err(error) => return Err(error.into()),
             },
             Entry::File(_, content) => {
-                let _ = rustix::fs::unlinkat(&parent, name, rustix::fs::AtFlags::empty());
+                let _ = rustix::fs::unlinkat(&parent, name, AtFlags::empty());
                 let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
                 let mode = Mode::RUSR | Mode::WUSR;
                 let mut file = File::from(rustix::fs::openat(&parent, name, flags, mode)?);

@@ -6,9 +6,8 @@ use std::path::Path;
 use rustix::process::Pid;
 use silt_base::scheduling::ProcessClass;
 
-/// The children that the main thread of `parent` started or adopted.
+/// The children that one thread started or adopted. A process's id is that of its main thread.
 pub fn children(parent: Pid) -> Vec<Pid> {
-    let parse = |text: &str| Pid::from_raw(text.parse().ok()?);
     if let Ok(list) = fs::read_to_string(format!("/proc/{parent}/task/{parent}/children")) {
         return list.split_whitespace().filter_map(parse).collect();
     }
@@ -33,25 +32,55 @@ pub fn visit_tree(ancestor: Pid, mut visit: impl FnMut(Pid)) {
     }
 }
 
-/// The private memory of all below the parent of `main`, which adopts the sandbox's orphans. Shared
-/// memory counts once: the most that one process maps, or the `file_bytes` that they keep in a tmpfs
-/// if that is more. A sum would count twice the files that parallel queries map.
-pub fn memory_of_family(main: Pid, file_bytes: u64) -> u64 {
-    let parent =
-        ProcessClass::of(number(main)).and_then(|class| Pid::from_raw(class.parent.cast_signed()));
-    let (mut private_kibibytes, mut shared_kibibytes) = (0, 0);
-    visit_tree(parent.unwrap_or(main), |process| {
+/// One of a process's files that have a name and a number on each line.
+pub struct Facts(String);
+
+impl Facts {
+    pub fn read(process: Pid, file: &str) -> Option<Self> {
         // The process chooses its name, which need not be UTF-8.
-        let status = fs::read(format!("/proc/{process}/status")).unwrap_or_default();
-        let status = String::from_utf8_lossy(&status);
-        let field = |name| -> Option<u64> {
-            let line = status.lines().find_map(|line| line.strip_prefix(name))?;
+        let bytes = fs::read(format!("/proc/{process}/{file}")).ok()?;
+        Some(Self(String::from_utf8_lossy(&bytes).into_owned()))
+    }
+
+    pub fn sum(&self, names: &[&str]) -> u64 {
+        let field = |name: &&str| -> Option<u64> {
+            let line = self.0.lines().find_map(|line| line.strip_prefix(name))?;
             line.split_whitespace().next()?.parse().ok()
         };
-        private_kibibytes += field("RssAnon:").unwrap_or(0);
-        shared_kibibytes = field("RssShmem:").unwrap_or(0).max(shared_kibibytes);
-    });
-    (private_kibibytes << 10) + file_bytes.max(shared_kibibytes << 10)
+        names.iter().filter_map(field).sum()
+    }
+}
+
+/// Each process below the parent of `main`, which adopts the sandbox's orphans, with its `status`.
+pub fn family(main: Pid) -> Vec<(Pid, Facts)> {
+    let init =
+        ProcessClass::of(number(main)).and_then(|class| Pid::from_raw(class.parent.cast_signed()));
+    let (mut pending, mut found) = (init.map(children).unwrap_or_default(), Vec::new());
+    while let Some(process) = pending.pop() {
+        let Some(status) = Facts::read(process, "status") else { continue };
+        if status.sum(&["Threads:"]) > 1 {
+            let threads = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten();
+            let threads = threads.filter_map(|it| parse(it.ok()?.file_name().to_str()?));
+            pending.extend(threads.flat_map(children));
+        } else {
+            pending.extend(children(process));
+        }
+        found.push((process, status));
+    }
+    found
+}
+
+/// The private memory of the [`family`] of `main`. Shared memory counts once: the most that one
+/// process maps, or the `file_bytes` that they keep in a tmpfs if that is more. A sum would count
+/// twice the files that parallel queries map.
+pub fn memory_of_family(main: Pid, file_bytes: u64) -> u64 {
+    let family = family(main);
+    let bytes = |name| family.iter().map(move |(_, status)| status.sum(&[name]) << 10);
+    bytes("RssAnon:").sum::<u64>() + bytes("RssShmem:").fold(file_bytes, u64::max)
+}
+
+fn parse(text: &str) -> Option<Pid> {
+    Pid::from_raw(text.parse().ok()?)
 }
 
 pub fn number(process: Pid) -> u32 {

@@ -10,17 +10,25 @@ const LANDLOCK_WITH_SIGNAL_SCOPE: u32 = 6;
 /// What one sandbox may use.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Limits {
-    /// For the private memory of each process, and with cgroups for the whole sandbox as well.
+    /// For the private memory of each process, and for the whole sandbox.
     pub memory_bytes: u64,
     /// Processes and threads.
     pub processes: u64,
     /// The greatest offset that it may write in any file, including those that it is handed.
     pub file_bytes: u64,
-    /// The size of the working directory, where that is a tmpfs.
+    /// The size of the working directory. On a disk it may have `memory_bytes`, if that is more.
     pub directory_bytes: u64,
-    /// The files in that tmpfs. Each takes about 1 KiB of kernel memory, which counts towards a
+    /// The files in it. In a tmpfs each takes about 1 KiB of kernel memory, which counts towards a
     /// memory cgroup, and not towards its size.
     pub directory_files: u64,
+}
+
+impl Limits {
+    /// Polling kills where the kernel would refuse one `fork`, so it spares a mere rush of logins.
+    pub(crate) fn polled_processes(self) -> u64 {
+        const SLACK: u64 = 5;
+        self.processes * SLACK
+    }
 }
 
 impl Default for Limits {
@@ -79,25 +87,39 @@ pub struct Protection {
 }
 
 impl Protection {
+    fn lacks(&self, controller: &str) -> bool {
+        !self.controllers.contains(&controller)
+    }
+
+    pub(crate) fn polls_memory(&self) -> bool {
+        self.lacks("memory")
+    }
+
+    /// The kernel counts processes for each user id in each user namespace, and exempts id 0.
+    pub(crate) fn polls_processes(&self) -> bool {
+        let is_counted = match (self.user, self.isolation) {
+            (User::Host, Isolation::Namespaces) => !rustix::process::geteuid().is_root(),
+            (user, _) => user == User::Unique,
+        };
+        self.lacks("pids") && !is_counted
+    }
+
+    pub(crate) fn polls_files(&self) -> bool {
+        self.isolation != Isolation::Namespaces
+    }
+
     /// What a hostile program can still do here that it could not under root with cgroups.
     pub fn gaps(&self) -> Vec<&'static str> {
-        let lacks = |controller| !self.controllers.contains(&controller);
         let shares_user = self.user != User::Unique;
-        // The kernel exempts user id 0 from its limit on processes.
-        let is_root = self.user == User::Host && rustix::process::geteuid().is_root();
         let is_exposed = self.isolation != Isolation::Namespaces;
         let scopes_signals = self.isolation == Isolation::Landlock
             && landlock_version() >= LANDLOCK_WITH_SIGNAL_SCOPE;
         let gaps = [
             (is_exposed && shares_user && !scopes_signals, "signals are NOT confined"),
-            (is_exposed, "disk use is limited only per file"),
-            (lacks("memory"), "memory is limited only per process"),
-            (lacks("pids") && is_root, "processes are limited only by the machine"),
-            (
-                lacks("pids") && !is_root && is_exposed && shares_user,
-                "processes are limited only per user",
-            ),
-            (lacks("cpu"), "CPU is shared per process"),
+            (self.polls_files(), "disk use is limited only by polling"),
+            (self.polls_memory(), "memory is limited only by polling"),
+            (self.polls_processes(), "processes are limited only by polling"),
+            (self.lacks("cpu"), "CPU is shared per process"),
         ];
         gaps.into_iter().filter_map(|(applies, gap)| applies.then_some(gap)).collect()
     }

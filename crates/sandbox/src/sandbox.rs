@@ -23,7 +23,7 @@ use crate::processes::{memory_of_family, number};
 pub struct Sandbox {
     pub(crate) main: Pid,
     pub(crate) pidfd: OwnedFd,
-    pub(crate) directory: WorkingDirectory,
+    pub(crate) directory: Arc<WorkingDirectory>,
     pub(crate) groups: Groups,
     pub(crate) stderr: Option<ChildStderr>,
     pub(crate) owner: Owner,
@@ -35,6 +35,8 @@ pub(crate) struct Lifetime {
     pub lifeline: AsyncFd<OwnedFd>,
     /// Set, if at all, before `cleared` is cancelled.
     pub status: OnceLock<ExitStatus>,
+    /// What it had too much of. Set before it is killed for that.
+    pub excess: OnceLock<&'static str>,
     pub cleared: CancellationToken,
     pub dropped: CancellationToken,
 }
@@ -42,15 +44,15 @@ pub(crate) struct Lifetime {
 /// Ends the sandbox when dropped, even if its start was never completed.
 pub(crate) struct Owner(pub Arc<Lifetime>);
 
-impl Owner {
-    fn kill(&self) {
-        let _ = rustix::net::shutdown(&self.0.lifeline, rustix::net::Shutdown::Write);
+impl Lifetime {
+    pub fn kill(&self) {
+        let _ = rustix::net::shutdown(&self.lifeline, rustix::net::Shutdown::Write);
     }
 }
 
 impl Drop for Owner {
     fn drop(&mut self) {
-        self.kill();
+        self.0.kill();
         self.0.dropped.cancel();
     }
 }
@@ -113,7 +115,12 @@ impl Sandbox {
 
     /// Has every process killed, and returns at once.
     pub fn kill(&self) {
-        self.owner.kill();
+        self.owner.0.kill();
+    }
+
+    /// The limit for passing which its host has killed it: `memory`, `processes` or `files`.
+    pub fn passed_limit(&self) -> Option<&'static str> {
+        self.owner.0.excess.get().copied()
     }
 
     /// Waits until no process is left. Returns how the main process ended, if it ended first.

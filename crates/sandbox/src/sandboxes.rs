@@ -25,6 +25,7 @@ use crate::priority::OomScore;
 use crate::protection::{Isolation, Limits, Protection, User};
 use crate::protocol::{self, Message, Plan, Report};
 use crate::sandbox::{Lifetime, Owner, Sandbox};
+use crate::watch::Watch;
 
 /// Without either, a tenant with a shell could read and write all that the host's user can.
 const NO_ISOLATION: &str = "neither namespaces nor Landlock can hide this machine's files from a \
@@ -190,8 +191,8 @@ impl Sandboxes {
             .context("start a launcher")?;
         let (stderr, user) =
             (launcher.stderr.take(), launcher.id().and_then(|id| plan.user.id(id)));
-        let (status, cleared, dropped) = Default::default();
-        let owner = Owner(Arc::new(Lifetime { lifeline, status, cleared, dropped }));
+        let (status, excess, cleared, dropped) = Default::default();
+        let owner = Owner(Arc::new(Lifetime { lifeline, status, excess, cleared, dropped }));
         let groups = plan.groups.clone();
         self.tasks.spawn(supervise(launcher, owner.0.clone(), plan.groups, plan.directory));
 
@@ -201,7 +202,7 @@ impl Sandboxes {
         let [pidfd, descriptor] = ready.descriptors.try_into().map_err(|_| vanished())?;
         let main = ready.sender.ok_or_else(vanished)?;
         let is_in_memory = matches!(self.protection.isolation, Isolation::Namespaces);
-        let directory = WorkingDirectory { descriptor, owner: user, is_in_memory };
+        let directory = Arc::new(WorkingDirectory { descriptor, owner: user, is_in_memory });
         let oom_score = OomScore::default();
         let sandbox = Sandbox { main, pidfd, directory, groups, stderr, owner, oom_score };
         // Inherited from the start, so that no process of a fork ever outranks a primary.
@@ -211,6 +212,9 @@ impl Sandboxes {
         if let Some(failure) = receive::<Report>(&setup).await? {
             failure.body.map_err(Error::unavailable)?;
         }
+        let (directory, protection) = (sandbox.directory.clone(), self.protection.clone());
+        let watch = Watch { main, directory, limits: self.limits, protection };
+        self.tasks.spawn(kill_on_excess(watch, sandbox.owner.0.clone()));
         Ok(sandbox)
     }
 
@@ -304,6 +308,13 @@ fn register(descriptor: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
 
 async fn receive<T: DeserializeOwned>(socket: &AsyncFd<OwnedFd>) -> io::Result<Option<Message<T>>> {
     socket.async_io(Interest::READABLE, |socket| protocol::receive(socket)).await
+}
+
+async fn kill_on_excess(watch: Watch, lifetime: Arc<Lifetime>) {
+    if let Some(excess) = lifetime.cleared.run_until_cancelled(watch.until_excess()).await {
+        lifetime.excess.get_or_init(|| excess);
+        lifetime.kill();
+    }
 }
 
 /// The lifeline closes when the launcher and init have both ended.

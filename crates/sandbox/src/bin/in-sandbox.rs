@@ -7,6 +7,7 @@
 //! socket as 5, a provided file at `$PROVIDED`, and a copy of `DIRECTORY/seed` if there is one.
 //! It has a fork's priority, unless `DIRECTORY/primary` exists.
 //! `READ_ONLY` names one more path to see. `REPEAT=N` times N starts and ends first.
+//! `MEMORY_MIB` replaces the limit on memory.
 
 use std::env;
 use std::fs::{self, File};
@@ -39,7 +40,9 @@ async fn run() -> Result<ExitCode> {
     let directory = Path::new(directory);
     let isolation =
         if isolation == "landlock" { Isolation::Landlock } else { Isolation::Namespaces };
-    let mut sandboxes = Sandboxes::open_at_most(&directory.join("host"), LIMITS, isolation).await?;
+    let mebibytes = env::var("MEMORY_MIB").ok().and_then(|it| it.parse::<u64>().ok());
+    let limits = mebibytes.map_or(LIMITS, |it| Limits { memory_bytes: it << 20, ..LIMITS });
+    let mut sandboxes = Sandboxes::open_at_most(&directory.join("host"), limits, isolation).await?;
     let provided = sandboxes.provide(b"provided\n")?;
     let spec = || Spec {
         program: program.into(),

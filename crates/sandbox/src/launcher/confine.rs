@@ -44,7 +44,9 @@ pub fn execute(plan: &Plan, handover: Handover) -> Result<Infallible> {
         filesystem::restrict_with_landlock(plan).context("apply Landlock")?;
     }
     drop_privileges(handover.user).context("drop privileges")?;
-    seccomp::install(plan.isolation, &[]).context("apply seccomp")?;
+    // Only a cgroup would count what is written to a memfd.
+    let memfd = plan.groups.controllers().contains(&"memory").then_some(libc::SYS_memfd_create);
+    seccomp::install(plan.isolation, memfd.as_slice()).context("apply seccomp")?;
     protocol::receive::<()>(io::stdin())?.ok_or_else(|| Error::unavailable("the host gave up"))?;
 
     let provided = (plan.isolation != Isolation::Namespaces).then_some(handover.provided.into());

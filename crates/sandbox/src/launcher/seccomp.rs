@@ -31,7 +31,7 @@ const ALLOWED: &[c_long] = &[
     SYS_getdents64, SYS_getcwd, SYS_chdir, SYS_fchdir, SYS_mkdirat, SYS_mknodat, SYS_unlinkat,
     SYS_renameat2, SYS_linkat, SYS_symlinkat, SYS_truncate, SYS_ftruncate, SYS_fallocate, SYS_fsync,
     SYS_fdatasync, SYS_sync_file_range, SYS_readahead, SYS_copy_file_range, SYS_umask, SYS_fcntl,
-    SYS_ioctl, SYS_dup, SYS_dup3, SYS_pipe2, SYS_memfd_create, SYS_mmap, SYS_munmap, SYS_mremap,
+    SYS_ioctl, SYS_dup, SYS_dup3, SYS_pipe2, SYS_mmap, SYS_munmap, SYS_mremap,
     SYS_mprotect, SYS_madvise, SYS_msync, SYS_mincore, SYS_brk, SYS_membarrier,
     SYS_clone, SYS_execve, SYS_exit, SYS_exit_group, SYS_wait4,
     SYS_waitid, SYS_kill, SYS_tkill, SYS_tgkill, SYS_setsid, SYS_setpgid, SYS_getsid, SYS_getpgid,

@@ -41,6 +41,7 @@ fn is_root() -> bool {
 pub struct Host {
     pub mode: Mode,
     pub directory: TempDir,
+    pub memory_mebibytes: Option<u32>,
 }
 
 pub struct Running {
@@ -66,7 +67,7 @@ impl Host {
                 .unwrap()
                 .success()
         );
-        Self { mode, directory }
+        Self { mode, directory, memory_mebibytes: None }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -102,6 +103,7 @@ impl Host {
         let isolation = if self.mode == Mode::Landlock { "landlock" } else { "namespaces" };
         let mut command = self.command(self.path("in-sandbox"));
         command.envs(read_only.map(|path| ("READ_ONLY", path))).env("SECRET", "token");
+        command.envs(self.memory_mebibytes.map(|it| ("MEMORY_MIB", it.to_string())));
         command.arg(self.directory.path()).arg(isolation).args(program).stdout(Stdio::piped());
         let mut host = command.spawn().unwrap();
         let output = BufReader::new(host.stdout.take().unwrap());
