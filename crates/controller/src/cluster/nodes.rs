@@ -11,6 +11,7 @@ use silt_base::{Error, Member, NodeName, Result, checksum};
 use silt_wire::protocol::control::{DirectoryNews, Heartbeat};
 use silt_wire::{Dialer, NodeEntry, Role};
 
+use super::host_names::HostNames;
 use super::roster::{Known, NODES_HEARD, Roster, Verdict};
 use crate::Options;
 use crate::metrics::METRICS;
@@ -27,6 +28,7 @@ pub struct Nodes {
     rows: Rows,
     pub(super) dialer: Dialer,
     roster: Mutex<Roster>,
+    host_names: Mutex<HostNames>,
     /// Held while rows and roster are brought together, so that an old read undoes no new change.
     syncing: tokio::sync::Mutex<()>,
     /// The nodes whose rows are behind what they have said.
@@ -41,6 +43,7 @@ impl Nodes {
             rows,
             dialer: node.dialer().clone(),
             roster: Mutex::new(Roster::new(options.down_after, options.gone_after)),
+            host_names: Mutex::default(),
             syncing: tokio::sync::Mutex::default(),
             unsaved: Mutex::default(),
             news: tokio::sync::Notify::new(),
@@ -82,6 +85,9 @@ impl Nodes {
         let before = roster.get(heartbeat.name).map(|known| &known.row);
         if let Some(other) = before.filter(|before| before.role != heartbeat.role) {
             return Err(Error::conflict(format_args!("{} is a {}", other.name, other.role)));
+        }
+        if let Some(holder) = roster.get(heartbeat.name).filter(|it| it.row.role == Role::Compute) {
+            self.host_names.lock().claim(holder, heartbeat.boot)?;
         }
         let row = rows::Node::heard(before, heartbeat, Timestamp::now());
         let news = (before != Some(&row)).then(|| entry(&row));
@@ -310,6 +316,7 @@ impl Nodes {
     /// Takes in the catalog's rows.
     pub fn learn(&self, stored: Vec<rows::Node>) {
         let mut roster = self.roster();
+        self.host_names.lock().learn(stored.iter().map(|row| (row.name, row.boot)));
         stored.into_iter().for_each(|row| roster.learn(row));
         let entries = Vec::from_iter(roster.all().map(|known| entry(&known.row)));
         drop(roster);

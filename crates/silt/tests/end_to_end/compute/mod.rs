@@ -15,6 +15,7 @@ mod library;
 mod limits;
 mod local_state;
 mod lossy_stops;
+mod lost_hosts;
 mod mailboxes;
 mod outages;
 mod page_cache;
