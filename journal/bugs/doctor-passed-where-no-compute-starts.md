@@ -12,6 +12,8 @@ So it now runs `silt up`, `silt tenant create` and `silt run` in a temporary dir
 - `silt up` runs in the foreground, with a signal for its parent's death. So killing the doctor stops the nodes, though SIGKILL leaves their directory.
 
 The cost is time: from under a second to 18 s for four versions, with a debug build on a busy machine.
-That unpacked copy is now reported, and still does not run.
+
+**The unpacked copy.** Postgres finds `share` by its place relative to `bin`, which in Debian's layout is four levels up. Sandboxes and imports now also see the two
+directories that the copy's `pg_config` names. To show the whole prefix could expose a home directory. A host runs `pg_config` once for each version.
 
 The tests are in `crates/silt/tests/end_to_end/tools/doctor.rs`.

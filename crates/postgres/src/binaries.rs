@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -175,7 +176,19 @@ impl Binaries {
         let parts =
             prefixes.flat_map(|it| ["bin", "lib", "lib64", "share"].map(|part| it.join(part)));
         let libraries = std::env::var_os("LD_LIBRARY_PATH").unwrap_or_default();
-        parts.chain(std::env::split_paths(&libraries)).chain([self.directory.clone()]).collect()
+        let others = self.reported_directories().into_iter().chain([self.directory.clone()]);
+        parts.chain(std::env::split_paths(&libraries)).chain(others).collect()
+    }
+
+    /// Where the server looks for its data and its modules, if `pg_config` is there to say so. In
+    /// Debian's layout the first is not beside `bin`, and moves with an unpacked copy.
+    pub fn reported_directories(&self) -> Vec<PathBuf> {
+        let Ok(real) = self.path("postgres").canonicalize() else { return Vec::new() };
+        let mut ask = Command::new(real.with_file_name("pg_config"));
+        let answer = ask.args(["--sharedir", "--pkglibdir"]).stdin(Stdio::null()).output();
+        let answer = answer.map(|it| it.stdout).unwrap_or_default();
+        let paths = answer.split(|it| *it == b'\n').map(|it| PathBuf::from(OsStr::from_bytes(it)));
+        paths.filter(|it| it.is_absolute() && it.is_dir()).collect()
     }
 
     pub fn path(&self, program: &str) -> PathBuf {

@@ -13,9 +13,11 @@ mod protection;
 mod protocol;
 mod sandbox;
 mod sandboxes;
+mod watch;
 
 pub use cgroup::{MemoryLimit, memory_limits};
 pub use directory::Entry;
+pub use launcher::filesystem::is_always_visible;
 pub use launcher::run_launcher_if_asked;
 pub use launcher::seccomp::install as filter_system_calls;
 pub use priority::Priority;

@@ -16,7 +16,7 @@ use silt_postgres::directory::PostmasterConfig;
 use silt_preload_protocol::{
     ControlBlock, ENABLING_VARIABLE, EXTENSIONS_VARIABLE, Inherited, PAGE_BYTES, TABLES_BYTES,
 };
-use silt_sandbox::{Limits, Sandbox, Sandboxes, Spec};
+use silt_sandbox::{Limits, Sandbox, Sandboxes, Spec, is_always_visible};
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
 use tokio_util::sync::CancellationToken;
@@ -34,6 +34,8 @@ pub const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libsilt_pre
 const COMPUTES_DIRECTORY: &str = "computes";
 const SANDBOXES_DIRECTORY: &str = "sandboxes";
 const SCRATCH_FILE: &str = "scratch";
+/// Postgres and the gateway take a startup packet of 10,000 bytes.
+const NEW_SESSION_BYTES_MAX: usize = 12 << 10;
 
 /// A backend otherwise returns memory to the kernel after most statements, and faults it in again
 /// for the next.
@@ -44,12 +46,18 @@ pub struct Launcher {
     /// Has a directory for each postmaster's scratch file.
     root: PathBuf,
     /// The server of each version that was installed when the host started.
-    programs: BTreeMap<PostgresVersion, PathBuf>,
+    programs: BTreeMap<PostgresVersion, Program>,
     library: PathBuf,
     sandboxes: Sandboxes,
     options: Arc<Options>,
     /// One task for each postmaster of which anything is left.
     supervisors: TaskTracker,
+}
+
+struct Program {
+    path: PathBuf,
+    /// What it needs to see, besides the system's files.
+    directories: Vec<PathBuf>,
 }
 
 fn sandbox_limits(options: &Options) -> Limits {
@@ -77,7 +85,13 @@ impl Launcher {
         for binaries in Binaries::installed()? {
             let postgres = binaries.path("postgres").canonicalize()?;
             imports::check(&fs::read(&postgres)?, LIBRARY).context(postgres.display())?;
-            programs.insert(binaries.version(), postgres);
+            let mut directories = installation(&postgres);
+            let mut others = binaries.reported_directories();
+            others.retain(|it| {
+                !is_always_visible(it) && !directories.iter().any(|seen| it.starts_with(seen))
+            });
+            directories.extend(others);
+            programs.insert(binaries.version(), Program { path: postgres, directories });
         }
         let limits = sandbox_limits(&options);
         let mut sandboxes = Sandboxes::open(&directory.join(SANDBOXES_DIRECTORY), limits).await?;
@@ -166,8 +180,9 @@ impl Launcher {
         control.scratch_patience.store(self.options.read_timeout.as_secs() as u32, Relaxed);
         let tables = memfd_create("tables", MemfdFlags::CLOEXEC)?;
         ftruncate(&tables, TABLES_BYTES)?;
-        let (channels, their_channels) = MessageSocket::pair()?;
-        let (sessions, their_sessions) = MessageSocket::pair()?;
+        let (channels, their_channels) = MessageSocket::pair_for_descriptors(1)?;
+        let (sessions, their_sessions) =
+            MessageSocket::pair_for_descriptors(NEW_SESSION_BYTES_MAX)?;
         let (evictions, their_evictions) = MessageSocket::pair()?;
         let (wal, their_wal) = UnixStream::pair()?;
         let inherited = [
@@ -187,7 +202,7 @@ impl Launcher {
 
     fn spec(
         &self,
-        postgres: &Path,
+        postgres: &Program,
         postmaster_config: &PostmasterConfig,
         descriptors: Vec<OwnedFd>,
     ) -> Spec {
@@ -202,10 +217,10 @@ impl Launcher {
             ("GLIBC_TUNABLES", MALLOC_TUNABLES.into()),
         ];
         Spec {
-            program: postgres.into(),
+            program: postgres.path.clone(),
             arguments: arguments.map(Into::into).collect(),
             environment: environment.map(|(name, value)| (name.into(), value)).into(),
-            read_only: installation(postgres),
+            read_only: postgres.directories.clone(),
             shared: self.options.shared_directory.clone(),
             entries: data_directory::blank(
                 postmaster_config,
@@ -261,8 +276,10 @@ async fn supervise(
 ) {
     if let Ok(cause) = termination.interrupt(output).await {
         let status = sandbox.cleared().await.map(|status| format!("Postgres ended with {status}"));
-        termination
-            .end(Error::unavailable(cause.or(status).unwrap_or("Postgres was killed".into())));
+        let excess = sandbox.passed_limit().map(|it| format!("Postgres passed its limit on {it}"));
+        termination.end(Error::unavailable(
+            excess.or(cause).or(status).unwrap_or("Postgres was killed".into()),
+        ));
     }
     sandbox.kill();
     sandbox.cleared().await;

@@ -37,6 +37,11 @@ const SYSTEM: [&str; 12] = [
 const DEVICES: [&str; 4] = ["/dev/null", "/dev/zero", "/dev/random", "/dev/urandom"];
 const WORKING_MOUNT: &str = "/pgdata";
 
+/// Whether `path` is among the system's files, which every sandbox sees.
+pub fn is_always_visible(path: &Path) -> bool {
+    SYSTEM.iter().any(|it| path.starts_with(it))
+}
+
 /// Moves into the working directory, which with namespaces is in a new root.
 pub fn enter(plan: &Plan, user: Option<u32>, provided: &File) -> Result<()> {
     if plan.isolation == Isolation::Namespaces {

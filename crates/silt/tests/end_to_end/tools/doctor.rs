@@ -1,7 +1,7 @@
 //! `silt doctor` passes only where a compute starts.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 
 use serde_json::Value;
 use silt_testkit::{Cluster, postgres_binaries, run};
@@ -52,4 +52,20 @@ async fn it_fails_on_a_remembered_setting_with_which_postgres_does_not_start() {
         Cluster::builder().setting("SILT_POSTGRES_SETTINGS", "wrok_mem=8MB").start().await;
     let problem = problem_with_computes(&mut cluster.command("doctor")).await;
     assert!(problem.contains("start Postgres"), "{problem}");
+}
+
+/// Debian keeps `share` far from `bin`, and Postgres finds it by their relative place.
+#[tokio::test]
+async fn it_passes_with_debians_postgres_unpacked_under_another_prefix() {
+    let prefix = tempfile::tempdir().unwrap();
+    fs::set_permissions(&prefix, fs::Permissions::from_mode(0o755)).unwrap();
+    let mut copy = Command::new("cp");
+    copy.args(["--recursive", "--parents", "/usr/lib/postgresql/15", "/usr/share/postgresql/15"]);
+    run(copy.arg(prefix.path())).await.success();
+    let mut doctor = Command::new(Cluster::binary());
+    doctor.arg("doctor").env("SILT_DIR", prefix.path().join("cluster"));
+    doctor.env("SILT_POSTGRES_BIN", prefix.path().join("usr/lib/postgresql/15/bin"));
+
+    let report = run(&mut doctor).await;
+    assert!(report.stdout.contains("ok       computes"), "{report:?}");
 }
