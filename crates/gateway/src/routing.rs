@@ -30,6 +30,8 @@ const RENEWAL_INTERVAL_MIN: Duration = Duration::from_secs(1);
 const PASSWORD_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long to look for another compute when the one named is gone or out of reach.
 const ATTACH_PATIENCE: Duration = Duration::from_secs(10);
+/// How long to wait for a compute that its host says is stopping. Saving unlogged tables takes time.
+const STOP_PATIENCE: Duration = Duration::from_secs(60);
 const SILENT_HOST_CHECK: Duration = Duration::from_millis(250);
 const ATTACH_PAUSE: Duration = Duration::from_millis(100);
 
@@ -39,6 +41,7 @@ struct Remembered {
     salted: SaltedPassword,
     placement: Placement,
     stops: Option<u32>,
+    is_app_ordinary: bool,
     /// When a controller last gave this password.
     confirmed_at: Arc<Mutex<Instant>>,
 }
@@ -60,6 +63,7 @@ pub struct Credential {
     placement: Option<Placement>,
     /// As in the last [`Lookup`].
     stops: Mutex<Option<u32>>,
+    pub is_app_ordinary: bool,
     /// Whether no controller has confirmed the password just now.
     pub is_remembered: bool,
 }
@@ -88,13 +92,14 @@ impl Router {
         if let Ok(Ok(credential)) = timeout(patience, self.confirmed_credential(login)).await {
             return Ok(credential);
         }
-        let Remembered { password, salted, stops, .. } = last;
+        let Remembered { password, salted, stops, is_app_ordinary, .. } = last;
         Ok(Some(Credential {
             login: login.clone(),
             password,
             salted,
             placement: None,
             stops: stops.into(),
+            is_app_ordinary,
             is_remembered: true,
         }))
     }
@@ -102,18 +107,21 @@ impl Router {
     /// What a controller says now, which also renews or ends the memory of the login.
     pub async fn confirmed_credential(&self, login: &Login) -> Result<Option<Credential>> {
         let control = self.node.control().with_timeout(PASSWORD_TIMEOUT);
-        let (password, placement, stops) = match control.password(login.clone()).await {
-            Ok(Lookup { password, placement, stops }) => (Some(password), placement, stops),
+        let found = match control.password(login.clone()).await {
+            Ok(found) => Some(found),
             Err(error) if error.is_retryable() => return Err(error),
             Err(error) if error.may_be_local() => return Err(Error::unavailable(error)),
-            Err(_) => (None, None, None),
+            Err(_) => None,
         };
-        let last = self.remembered.get(login).filter(|it| Some(&it.password) == password.as_ref());
+        let password = found.as_ref().map(|it| &it.password);
+        let last = self.remembered.get(login).filter(|it| Some(&it.password) == password);
         match &last {
             Some(last) => *last.confirmed_at.lock() = Instant::now(),
             None => drop(self.remembered.remove(login)),
         }
-        let Some(password) = password else { return Ok(None) };
+        let Some(Lookup { password, placement, stops, is_app_ordinary }) = found else {
+            return Ok(None);
+        };
         let salted = match last {
             Some(last) => last.salted,
             None => {
@@ -129,6 +137,7 @@ impl Router {
             salted,
             placement,
             stops: stops.into(),
+            is_app_ordinary,
             is_remembered: false,
         }))
     }
@@ -185,7 +194,8 @@ impl Router {
         proven: &Credential,
         request: &SessionRequest,
     ) -> Result<(Placement, Session)> {
-        let deadline = Instant::now() + ATTACH_PATIENCE;
+        let began = Instant::now();
+        let mut deadline = began + ATTACH_PATIENCE;
         let (mut named, mut refused, mut is_first) = (proven.placement, None, true);
         loop {
             let was_named = named.is_some();
@@ -201,13 +211,24 @@ impl Router {
                 answer = self.ask_host(placement, request) => answer,
                 moved = waits::uncounted(self.until_moved(proven, placement)) => Err(moved?),
             };
-            refused = matches!(answer, Ok(Err(_))).then_some(placement);
+            let refuses = matches!(answer, Ok(Err(_))).then_some(placement);
+            // A compute that refuses sessions and keeps its lease is stopping.
+            if std::mem::replace(&mut refused, refuses) == refuses && refuses.is_some() {
+                deadline = (Instant::now() + ATTACH_PATIENCE).min(began + STOP_PATIENCE);
+            }
             match answer {
                 Ok(Ok(session)) => {
                     let (password, salted) = (proven.password.clone(), proven.salted.clone());
                     let confirmed_at = Arc::new(Mutex::new(Instant::now()));
-                    let stops = *proven.stops.lock();
-                    let known = Remembered { password, salted, placement, stops, confirmed_at };
+                    let (stops, is_app_ordinary) = (*proven.stops.lock(), proven.is_app_ordinary);
+                    let known = Remembered {
+                        password,
+                        salted,
+                        placement,
+                        stops,
+                        is_app_ordinary,
+                        confirmed_at,
+                    };
                     self.remembered.insert(proven.login.clone(), known);
                     return Ok((placement, session));
                 }

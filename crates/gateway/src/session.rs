@@ -68,6 +68,7 @@ impl<'a> Attached<'a> {
             packet: startup.encode(),
             ordinary_role,
             is_tenants: role != Login::ADMIN_ROLE,
+            is_app_ordinary: credential.is_app_ordinary,
             wants_ticket: true,
             client: Some(ClientInfo { address: *address }),
         };

@@ -96,7 +96,8 @@ async fn admit(entry: &Entry, request: &SessionRequest) -> Result<Session> {
     if compute.repaired.initialized() && compute.sessions.closing.check().is_ok() {
         check_repair(&compute, request.is_tenants).await?;
     }
-    let session = compute.sessions.admit_client()?;
+    let mut session = compute.sessions.admit_client()?;
+    session.is_app_ordinary |= request.is_app_ordinary;
     // A cancel gets no answer, so it needs no quorum.
     if request.packet.get(4..8) == Some(&CANCEL_CODE.to_be_bytes()) {
         return Ok(session);

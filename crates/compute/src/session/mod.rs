@@ -70,6 +70,8 @@ pub struct Session {
     sessions: Arc<Sessions>,
     slot: usize,
     owner: Owner,
+    /// Whether a tenant's session is refused if its role is a superuser.
+    pub is_app_ordinary: bool,
 }
 
 impl Sessions {
@@ -141,7 +143,12 @@ impl Sessions {
                 slot = Ok(free);
             }
         });
-        Ok(Session { sessions: self.clone(), slot: slot?, owner })
+        Ok(Session {
+            sessions: self.clone(),
+            slot: slot?,
+            owner,
+            is_app_ordinary: self.is_app_ordinary,
+        })
     }
 }
 
@@ -197,7 +204,7 @@ impl Session {
                 startup_packet,
                 has_tls: tls.is_some(),
                 is_tenants,
-                refuses_superuser: is_tenants && self.sessions.is_app_ordinary,
+                refuses_superuser: is_tenants && self.is_app_ordinary,
                 address: info.as_ref().map(|it| it.address),
             };
             postmaster.hand_over(&session, socket.as_fd(), theirs.as_fd()).await?;

@@ -200,6 +200,9 @@ pub struct SessionRequest {
     pub ordinary_role: Option<String>,
     /// Neither an operator's session nor a cancel request, which get into a compute that is unsound.
     pub is_tenants: bool,
+    /// As in the login's look-up. A compute that a controller of 0.2 started was not told.
+    #[serde(default)]
+    pub is_app_ordinary: bool,
     /// Asks for a ticket. [`open_session`] clears it unless the host is on this machine.
     pub wants_ticket: bool,
     /// `None` for a cancel request.

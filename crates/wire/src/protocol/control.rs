@@ -227,6 +227,9 @@ pub struct Lookup {
     pub placement: Option<Placement>,
     /// How often the branch was told to stop.
     pub stops: Option<u32>,
+    /// `app` may not log in while it is a superuser.
+    #[serde(default)]
+    pub is_app_ordinary: bool,
 }
 
 /// What a shard's owner has put in object storage for one timeline.

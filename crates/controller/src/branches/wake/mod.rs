@@ -190,6 +190,7 @@ impl Waker {
                 password: self.logins.password(&branch, &login.role, login.at)?,
                 placement: compute.map(|it| it.placement()),
                 stops: Some(branch.stops),
+                is_app_ordinary: is_app_ordinary(&tenant, &branch, login.at.is_some()),
             })
         });
         look_up.await

@@ -98,6 +98,18 @@ async fn rights_that_were_taken_from_app_do_not_come_back_with_the_past() {
 }
 
 #[tokio::test]
+async fn a_fork_that_a_controller_of_0_2_started_takes_no_superuser_either() {
+    let builder = silt_testkit::Cluster::builder().setting("SILT_PLANTED_BUG", "starts-of-0.2");
+    let cluster = builder.start().await;
+    cluster.silt("tenant create shop").await;
+    cluster.connect("shop/main --admin").await.execute("alter role app superuser").await;
+    cluster.silt("branch create shop/pr").await;
+    let refusal = Session::try_connect(&cluster.url("shop/pr").await).await.err();
+    assert!(refusal.is_some_and(|it| it.contains("is a superuser")));
+    assert_eq!(cluster.connect("shop/main").await.value("show is_superuser").await, "on");
+}
+
+#[tokio::test]
 async fn a_needless_sanitizing_leaves_a_tenant_its_empty_state_for_a_refresh() {
     let shop = Shop::start().await;
     shop.cluster.silt("tenant sanitize shop").await;
