@@ -19,6 +19,9 @@ Replacing every connection on which a call goes unanswered would cover more, and
 **Cost.** A quorum round before such a lease is ended. A host that loses its storage within 5 s of a start or a late heartbeat keeps its computes that much longer.
 A controller whose clocks were frozen with it sees no gap. A lease can still end in the moment between a start and its election.
 
+**Not reproduced since.** On one overloaded machine, a controller, an acceptor, a page server and a host were frozen together 18 times, for 2 to 8 s. Twelve runs of 3 s began within 2 s
+of each thaw, and none of the 216 failed. At the rate that was seen, that is too few to show that the fault is gone. Signals also freeze no kernel, so TCP never backed off.
+
 ## The benchmark also miscounted
 
 It took a run to be on a machine only if the run had its URL before the fault. But a fork's compute starts before the URL is returned.

@@ -16,3 +16,6 @@ if it opens a new connection while the host counts as down.
 **Later,** after a model's review of the known bugs: for those 15 s a primary is left too, while its host shows within 1.5 s that it reaches its quorum and page servers. That delays the move off a host
 that is really cut off by as much. A host that is silent altogether for 2.5 s still loses its sessions, since nobody can tell it from a dead one.
 The test is `a_host_that_only_fails_pings_for_a_few_seconds_keeps_its_sessions`.
+
+**What stays open.** No fix was built for the silent host. A longer limit is `--down-after`, and delays every failover by as much. To keep its sessions until a client
+wakes the branch elsewhere would leave those of a dead host hanging, since their end is what makes a pool reconnect.

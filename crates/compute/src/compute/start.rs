@@ -60,7 +60,7 @@ impl Origin {
             &host.wal_lanes,
         );
         let ((role, lsn), early) = tokio::try_join!(election, early)?;
-        let ((snapshot, is_repaired), mut storage) = match early.filter(|_| lsn == fork) {
+        let ((mut snapshot, is_repaired), mut storage) = match early.filter(|_| lsn == fork) {
             Some(opened) => opened?,
             None => open(lsn).await?,
         };

@@ -324,12 +324,25 @@ async fn a_slow_shutdown_loses_no_unlogged_rows_and_holds_up_no_deletion() {
 
     let (postmaster, mut stop) = begin_slow_stop("main").await;
     // Longer than the host waits for its own login, and then for a Postgres without such rows.
-    let (slowness, url) =
-        (tokio::time::sleep(Duration::from_secs(15)), cluster.url("shop/main").await);
-    let (refused, ()) = tokio::join!(tokio_postgres::connect(&url, NoTls), slowness);
-    assert_eq!(refused.err().unwrap().code(), Some(&SqlState::CANNOT_CONNECT_NOW));
+    tokio::time::sleep(Duration::from_secs(15)).await;
     send_signal(postmaster, Signal::CONT);
     assert!(stop.wait().await.unwrap().success());
+    assert_eq!(cluster.connect("shop/main").await.number(COUNT).await, 1000);
+}
+
+#[tokio::test]
+async fn a_login_that_a_shutdown_outlasts_is_told_to_retry_and_costs_no_rows() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    let (session, postmaster) = super::slow_stops::slow_to_stop(&cluster, "main").await;
+    let url = cluster.url("shop/main").await;
+    let log_in = async {
+        super::slow_stops::until_cut_off(&session).await;
+        tokio_postgres::connect(&url, NoTls).await
+    };
+    let (refused, _) = tokio::join!(log_in, cluster.try_silt("compute stop shop/main"));
+    send_signal(postmaster, Signal::CONT);
+    assert_eq!(refused.err().unwrap().code(), Some(&SqlState::CANNOT_CONNECT_NOW));
     assert_eq!(cluster.connect("shop/main").await.number(COUNT).await, 1000);
 }
 

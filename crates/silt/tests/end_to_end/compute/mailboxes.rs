@@ -83,3 +83,28 @@ async fn a_reader_that_gives_up_on_a_paused_host_takes_no_late_answer_for_anothe
     };
     assert_eq!(tokio::join!(session.number("SELECT count_right_pages()"), pauses).0, PAGES);
 }
+
+/// An open bug: see the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "outranks the fork")]
+async fn a_thread_that_serves_a_fork_gets_no_more_of_the_processors_than_the_fork() {
+    let (cluster, _main) = warm_cluster().await;
+    cluster.silt("branch create shop/fork --from main").await;
+    cluster.silt("compute stop shop/main").await;
+    let session = cluster.connect("shop/fork").await;
+    let niceness = |id| super::status_field(id, super::NICENESS)?.parse::<i32>().ok();
+    let of_a_thread = async || {
+        session.execute("SELECT sum(id) FROM t").await;
+        let threads =
+            fs::read_dir(format!("/proc/{}/task", cluster.pid_of(HOST))).unwrap().flatten();
+        let serve =
+            |it: &fs::DirEntry| fs::read(it.path().join("comm")).is_ok_and(|it| it == b"mailbox\n");
+        threads
+            .filter(serve)
+            .filter_map(|it| niceness(it.file_name().to_str()?.parse().ok()?))
+            .max()
+    };
+    let thread = silt_testkit::eventually("a thread serves it", of_a_thread).await;
+    let fork = super::compute_of(&cluster, "fork").await.unwrap().pid.cast_signed();
+    assert!(Some(thread) >= niceness(fork), "it outranks the fork");
+}
