@@ -15,8 +15,8 @@
 use std::time::Duration;
 
 use silt_api::{RestoreBranch, Timestamp, check_branch_name};
-use silt_base::{Context, Error, ErrorKind, Lsn, Member, Result, TenantId, TimelineId};
-use silt_consensus::{TermLsn, TimelineState};
+use silt_base::{Context, Error, ErrorKind, Lsn, Result, TenantId, TimelineId};
+use silt_consensus::TermLsn;
 use silt_log_client::Head;
 
 use super::protection::{check_unprotected, renew};
@@ -165,7 +165,7 @@ impl Branches {
         finish.await
     }
 
-    async fn seal(&self, timeline: &Timeline) -> Result<Head> {
+    pub(super) async fn seal(&self, timeline: &Timeline) -> Result<Head> {
         let mut log = self.history.log(timeline);
         if self.is_quorum_displaced(timeline) {
             log = log.with_patience(HOPELESS_PATIENCE);
@@ -180,33 +180,6 @@ impl Branches {
                 sealed => sealed,
             };
         self.history.or_written_off(timeline, sealed).await
-    }
-
-    /// Performs a [`Work::Seal`].
-    pub async fn seal_late(&self, timeline: TimelineRef) -> Result<()> {
-        let Some(timeline) = &self.rows.get(&Timeline::at(timeline)).await? else { return Ok(()) };
-        match self.rows.get(&WriteOff::at(timeline.id)).await? {
-            Some(_) => self.fence_latecomers(timeline).await,
-            None => self.seal(timeline).await.map(drop),
-        }
-    }
-
-    /// Fences the members that a rescue could not reach. It is `Busy` while those that are silent,
-    /// and still in the cluster, could be a writer's quorum.
-    async fn fence_latecomers(&self, timeline: &Timeline) -> Result<()> {
-        let log = self.history.log(timeline);
-        let census = log.census([]).await;
-        for (member, status) in
-            census.statuses.iter().filter(|it| it.1.timeline_state == TimelineState::Open)
-        {
-            log.fence(*member, status).await?;
-        }
-        let roster = self.nodes.roster();
-        let may_return = |it: &Member| census.silent.contains(it) && roster.get(it.node).is_some();
-        match log.membership().is_some_and(|membership| membership.is_quorum(may_return)) {
-            true => Err(Error::busy("most acceptors of a rescued timeline are not fenced yet")),
-            false => Ok(()),
-        }
     }
 
     /// Stands in for a fence that failed with `error`. Acceptors on other disks cannot fence anyone,
@@ -456,6 +429,8 @@ async fn take_heir(
     let write_off = write_off.filter(|write_off| end.is_none_or(|end| end == write_off.end));
     let Some(write_off @ WriteOff { heir: Some(id), .. }) = write_off else { return Ok(None) };
     transaction.put(&WriteOff { heir: None, ..write_off });
+    // The task that came with the write-off may have found the heir without a name.
+    transaction.put(&Work::Seal(old.reference()).now());
     history::row_of(transaction, TimelineRef { tenant: old.tenant.id, id }).await.map(Some)
 }
 

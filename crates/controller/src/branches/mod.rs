@@ -2,6 +2,7 @@
 
 mod change;
 mod delete;
+mod late_seals;
 mod legacy;
 mod logins;
 mod past;

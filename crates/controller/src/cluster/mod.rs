@@ -19,6 +19,7 @@ mod nodes;
 mod pings;
 pub mod placement;
 mod reach;
+mod records;
 mod relief;
 mod residency;
 pub mod roster;

@@ -25,9 +25,7 @@ use silt_objects::{
 
 use super::{AcceptorNames, Nodes, members_object, set_membership};
 use crate::bootstrap::CatalogRollbackGuard;
-use crate::rows::{
-    Branch, BranchRecord, Row, Rows, Timeline, TimelineRef, Uploads, Work, WriteOff,
-};
+use crate::rows::{BranchRecord, Row, Rows, Timeline, TimelineRef, Uploads, Work, WriteOff};
 
 /// How long a wake or a fork waits for object storage.
 const OBJECT_PATIENCE: Duration = Duration::from_secs(10);
@@ -85,36 +83,6 @@ impl WalSearch {
         let record = Box::pin(BranchRecord::read(&self.rows, timeline, branch)).await?;
         let path = first_members_path(timeline.tenant.id, timeline.id);
         self.create(&path, members_object::encode(&path, members, record.as_ref())).await.map(drop)
-    }
-
-    /// Returns false for a rescue's heir that has no branch yet, since the object is put only once.
-    pub async fn store_first_members_once_named(&self, timeline: &Timeline) -> Result<bool> {
-        if let Some(parent) = timeline.parent
-            && let Some(write_off) = self.rows.get(&WriteOff::at(parent)).await?
-            && write_off.heir == Some(timeline.id)
-        {
-            return Ok(false);
-        }
-        self.store_first_members(timeline, None).await.map(|()| true)
-    }
-
-    /// If `branch` has the state of one that was made to be loaded, adds it to that one's record.
-    pub async fn record_load(&self, branch: &Branch) -> Result<()> {
-        let timeline = self.rows.get(&Timeline::at(branch.timeline_ref())).await?;
-        let Some(timeline @ Timeline { parent: Some(parent), .. }) = timeline else {
-            return Ok(());
-        };
-        let path = first_members_path(branch.tenant, parent);
-        let Some(object) = self.read(&path).await? else { return Ok(()) };
-        let record = members_object::branch_record(&path, &object)?;
-        let Some(mut record) = record.filter(|it| it.branch.safeguards.is_staging) else {
-            return Ok(());
-        };
-        let loaded = BranchRecord::read(&self.rows, &timeline, Some(&branch.name)).await?;
-        record.loaded_for = record.loaded_for.or(loaded.map(Box::new));
-        let members = members_object::first_members(&path, &object)?;
-        let object = members_object::encode(&path, &members, Some(&record));
-        promptly(self.objects.put(&path, object.into())).await.map(drop)
     }
 
     /// The membership that ends the change `joint`: `proposed`, unless another got its generation first.
@@ -258,7 +226,7 @@ impl WalSearch {
     }
 
     /// Returns false if the object was there already. Either way, it is durable.
-    async fn create(&self, path: &Path, object: Vec<u8>) -> Result<bool> {
+    pub(super) async fn create(&self, path: &Path, object: Vec<u8>) -> Result<bool> {
         match promptly(self.objects.put_opts(path, object.into(), PutMode::Create.into())).await {
             Err(error) if error.kind() == ErrorKind::Conflict => {}
             put => return put.map(|_| true),
@@ -270,7 +238,7 @@ impl WalSearch {
         })
     }
 
-    async fn read(&self, path: &Path) -> Result<Option<Bytes>> {
+    pub(super) async fn read(&self, path: &Path) -> Result<Option<Bytes>> {
         match promptly(async { self.objects.get(path).await?.bytes().await }).await {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             object => object.map(Some),
@@ -313,7 +281,9 @@ impl WalSearch {
     }
 }
 
-async fn promptly<T>(request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
+pub(super) async fn promptly<T>(
+    request: impl Future<Output = object_store::Result<T>>,
+) -> Result<T> {
     let answer = tokio::time::timeout(OBJECT_PATIENCE, request).await;
     answer.map_err(|_| Error::unavailable("object storage does not answer"))?.map_err(classify)
 }

@@ -37,6 +37,7 @@ pub enum Work {
     /// Releases what an import or an export held, should its request not have.
     ExpireTransfer(TransferId),
     /// Seals a timeline that lost its name while most of its acceptors were on other disks, or silent.
+    /// After a rescue it also stores the heir's record, should the request not have.
     Seal(TimelineRef),
     /// Purges a deleted branch whose time is up.
     PurgeBranch { tenant: TenantId, branch: String, id: BranchId },

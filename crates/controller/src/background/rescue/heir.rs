@@ -6,7 +6,7 @@ use silt_log_client::{Log, WriterOptions, archive};
 use super::Rescuer;
 use super::survey::{Survey, TailFate};
 use crate::cluster::placement;
-use crate::rows::{Announcement, Pin, Timeline, TimelineRef};
+use crate::rows::Timeline;
 
 /// A timeline that has a survivor's tail on a quorum of its own, and no row yet.
 pub(super) struct RescuedTimeline {
@@ -88,18 +88,5 @@ impl Rescuer {
 
     pub(super) fn log_of(&self, parent: &Timeline, heir: &TimelineSpec) -> Log {
         self.history.search.acceptors.log(parent.tenant.id, heir)
-    }
-
-    /// The heir may be forked before it is woken or uploaded, and an old catalog adopts no fork
-    /// without its parent. Once it has a name, only its pin leads to it.
-    pub(super) async fn announce_heir(&self, rescued: TimelineRef) -> Result<()> {
-        for pin in self.rows.all(Pin::on(rescued.id)).await? {
-            let child = Timeline::at(TimelineRef { id: TimelineId(pin.holder.0), ..rescued });
-            let child = self.rows.get(&child).await?;
-            if let Some(child) = child.filter(|it| it.announcement == Some(Announcement::Due)) {
-                self.history.search.store_first_members_once_named(&child).await?;
-            }
-        }
-        Ok(())
     }
 }

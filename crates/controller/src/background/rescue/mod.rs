@@ -86,7 +86,7 @@ impl Rescuer {
         if let Some(name) = &agreed.branch {
             self.branches.finish_change(reference.tenant, name).await?;
         }
-        Box::pin(self.announce_heir(reference)).await?;
+        Box::pin(self.history.search.announce_heir(reference)).await?;
         Ok(end)
     }
 

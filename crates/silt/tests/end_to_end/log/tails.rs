@@ -90,13 +90,40 @@ async fn a_rescue_keeps_a_fork_of_a_given_lsn_that_lies_in_the_tail() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_catalog_from_before_a_rescue_adopts_what_was_committed_after_it() {
+    restore_a_catalog_from_before(async |cluster| {
+        cluster.silt("rescue shop --accept-loss").await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_does_so_too_if_the_rescue_was_cut_short() {
+    restore_a_catalog_from_before(async |cluster| {
+        let (records, aside) =
+            (cluster.dir().join("objects/first-members"), cluster.dir().join("aside"));
+        std::fs::rename(&records, &aside).unwrap();
+        std::fs::write(&records, "no folder").unwrap();
+        let mut rescue = cluster.command("rescue shop --accept-loss").spawn().unwrap();
+        let is_written_off =
+            async || cluster.log_of("controller-1").contains("gave up the later WAL");
+        until("the rescue is recorded", is_written_off).await;
+        rescue.kill().await.ok();
+        cluster.kill_node("controller-1").await;
+        std::fs::remove_file(&records).unwrap();
+        std::fs::rename(aside, records).unwrap();
+        cluster.start_node("controller-1").await;
+    })
+    .await;
+}
+
+async fn restore_a_catalog_from_before(rescue: impl AsyncFnOnce(&Cluster)) {
     let cluster = shop_on(Cluster::builder().embedded()).await;
     let catalog = cluster.dir_of("controller-1").join("catalog.redb");
     cluster.kill_node("controller-1").await;
     let backup = std::fs::read(&catalog).unwrap();
     cluster.start_node("controller-1").await;
     let cluster = strand_after(cluster, 0, "status").await;
-    cluster.silt("rescue shop --accept-loss").await;
+    rescue(&cluster).await;
     // Nothing wakes or uploads its parent.
     cluster.silt("branch create shop/fork").await;
     write(&cluster, "fork", "new").await;
