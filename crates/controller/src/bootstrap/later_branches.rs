@@ -3,14 +3,15 @@
 //! Each timeline that has had a writer has a [`BranchRecord`] in object storage, until it is reclaimed.
 //! Its row comes back without members, so its WAL is then searched for like any other's.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::future::ready;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use silt_api::{BRANCH_NAME_LENGTH_MAX, FIRST_BRANCH, TENANT_NAME_LENGTH_MAX, Timestamp};
 use silt_base::{Error, ErrorKind, Generation, Result};
-use silt_objects::{FIRST_MEMBERS, classify};
+use silt_objects::{FIRST_MEMBERS, classify, first_members_path};
 use silt_wire::Role;
 
 use super::CatalogRestore;
@@ -27,8 +28,14 @@ const NO_SERVER: &str = "nobody";
 
 impl CatalogRestore {
     pub(super) async fn adopt_later_branches(&self) -> Result<()> {
-        let paths = stream::iter(silt_objects::list(&self.objects, &FIRST_MEMBERS.into()).await?);
-        let found = paths.map(|path| self.unknown_record(path)).buffer_unordered(OBJECTS_AT_ONCE);
+        let paths = silt_objects::list(&self.objects, &FIRST_MEMBERS.into()).await?;
+        let written = &HashSet::from_iter(paths.iter().filter_map(timeline_of));
+        let staged = |it: Branch| ready(Ok(it.safeguards.is_staging.then(|| it.timeline_ref())));
+        let staging: &HashSet<_> =
+            &self.rows.scan(Key::all()).try_filter_map(staged).try_collect().await?;
+        let found = stream::iter(written.clone())
+            .map(|timeline| self.record_with_news(timeline, staging.contains(&timeline)))
+            .buffer_unordered(OBJECTS_AT_ONCE);
         let mut records =
             with_unwritten(found.try_collect::<Vec<_>>().await?.into_iter().flatten());
         let name = |it: &BranchRecord| (it.branch.tenant, it.branch.name.clone());
@@ -49,7 +56,7 @@ impl CatalogRestore {
         for record in &records {
             let is_last = last_of_name[&name(record)] == record.timeline.id;
             let adopt = self.rows.transact(|transaction| async move {
-                self.adopt(&transaction, record.clone(), is_last).await
+                self.adopt(&transaction, record.clone(), is_last, written).await
             });
             let (tenant, branch) = (&record.tenant.facts.name, &record.branch.name);
             match adopt.await {
@@ -64,16 +71,21 @@ impl CatalogRestore {
         Ok(())
     }
 
-    /// The record at `path`, unless the catalog has its timeline.
-    async fn unknown_record(&self, path: Path) -> Result<Option<BranchRecord>> {
-        let Some(timeline) = timeline_of(&path) else { return Ok(None) };
-        if self.rows.get(&Timeline::at(timeline)).await?.is_some() {
+    /// The record of a timeline that the catalog lacks, or whose load it has not seen end.
+    async fn record_with_news(
+        &self,
+        timeline: TimelineRef,
+        is_staging: bool,
+    ) -> Result<Option<BranchRecord>> {
+        if !is_staging && self.rows.get(&Timeline::at(timeline)).await?.is_some() {
             return Ok(None);
         }
+        let path = first_members_path(timeline.tenant, timeline.id);
         let object = async { self.objects.get(&path).await?.bytes().await }.await.map_err(classify);
         let record = object.and_then(|object| members_object::branch_record(&path, &object));
         let nameless = || Error::not_found("it has had a writer, but its branch was not recorded");
         match record.and_then(|record| record.ok_or_else(nameless)) {
+            Err(error) if is_staging && error.kind() == ErrorKind::NotFound => Ok(None),
             // One object must not keep all tenants waiting.
             Err(error) if matches!(error.kind(), ErrorKind::Damaged | ErrorKind::NotFound) => {
                 self.report_loss(path.as_ref(), &error).await?;
@@ -101,6 +113,7 @@ impl CatalogRestore {
         transaction: &Transaction,
         record: BranchRecord,
         is_last_of_its_name: bool,
+        written: &HashSet<TimelineRef>,
     ) -> Result<Option<String>> {
         let BranchRecord { tenant, mut branch, timeline, eras, pin, .. } = record;
         if self.is_finished(transaction).await? || transaction.get(&timeline.key()).await?.is_some()
@@ -111,9 +124,8 @@ impl CatalogRestore {
             return Err(Error::not_kept("the state that it was forked from is not kept"));
         }
         let tenant = self.find_or_adopt(transaction, tenant).await?;
-        if !is_last_of_its_name || transaction.get(&branch.key()).await?.is_some() {
-            branch.name = recovered(&branch.name, timeline.id.0, BRANCH_NAME_LENGTH_MAX);
-            (branch.id, branch.salt) = (BranchId::generate(), rand::random());
+        if !is_last_of_its_name || !free_name(transaction, &branch, &timeline, written).await? {
+            branch = set_aside(branch);
         }
         let path = format!("{}/{}", tenant.name, branch.name);
         AuditEntry::new(None, "branch.recover", &branch.name).of(&tenant).record(transaction);
@@ -172,6 +184,34 @@ impl CatalogRestore {
         transaction.put(&tenant);
         Ok(tenant.facts)
     }
+}
+
+/// Whether `later` can have its name. Only its own earlier self gives way, and only if that was never
+/// written: nothing has sealed such a timeline, so it would go on as if it were the present one.
+async fn free_name(
+    transaction: &Transaction,
+    later: &Branch,
+    timeline: &Timeline,
+    written: &HashSet<TimelineRef>,
+) -> Result<bool> {
+    let Some(holder) = transaction.get(&later.key()).await? else { return Ok(true) };
+    if holder.id != later.id || holder.change.is_some() || written.contains(&holder.timeline_ref())
+    {
+        return Ok(false);
+    }
+    let held = transaction.get(&Timeline::at(holder.timeline_ref())).await?;
+    if !held.is_some_and(|it| it.membership.is_none() && it.created_at < timeline.created_at) {
+        return Ok(false);
+    }
+    let mut earlier = set_aside(holder);
+    earlier.safeguards.is_protected = false;
+    transaction.put(&earlier);
+    Ok(true)
+}
+
+fn set_aside(branch: Branch) -> Branch {
+    let name = recovered(&branch.name, branch.timeline.0, BRANCH_NAME_LENGTH_MAX);
+    Branch { name, id: BranchId::generate(), salt: rand::random(), ..branch }
 }
 
 fn timeline_of(path: &Path) -> Option<TimelineRef> {
