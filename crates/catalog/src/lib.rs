@@ -128,7 +128,8 @@ impl Catalog {
         }
     }
 
-    fn guess_absent(&self, key: &str) {
+    /// From now on `key` is guessed without asking, also after this process has written it.
+    pub fn guess_absent(&self, key: &str) {
         if let Backend::Etcd(store) = &*self.0 {
             store.remember(key, None);
         }

@@ -46,6 +46,11 @@ impl Raises {
         self.last.last().copied()
     }
 
+    /// Whether the controller of that `start` is among those that have raised lately.
+    pub fn has_start(&self, start: u64) -> bool {
+        self.last.iter().any(|last| last.start == start)
+    }
+
     pub fn has_settled(&self, raise: &Raise) -> bool {
         raise.edition < self.since
     }

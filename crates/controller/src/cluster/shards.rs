@@ -316,7 +316,7 @@ pub fn set_owners(transaction: &Transaction, before: Option<&Owners>, after: Opt
 
 fn plan_moves(roster: &mut Roster, before: &Owners, mover: impl Mover) -> (Owners, usize) {
     // Each move may delete one index row and add another, all in one transaction.
-    let limit = silt_catalog::TRANSACTION_KEYS_MAX / 2 - 1;
+    let limit = (silt_catalog::TRANSACTION_KEYS_MAX - crate::rows::CommitTrace::WRITES_MAX) / 2 - 1;
     let mut after = before.clone();
     let mut moves = 0;
     for (number, &owner) in before.shards.iter().enumerate() {

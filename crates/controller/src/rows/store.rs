@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use silt_base::{Error, Result};
 use silt_catalog::Catalog;
 use tokio::sync::watch;
 
+use super::trace::Traces;
 use super::{Clock, Key, Read, Row, Unconfirmed, decode, encode_for_cluster};
 use crate::metrics::METRICS;
 
@@ -41,6 +42,7 @@ struct Trust {
     commits: AtomicU64,
     /// The marks that the latest of them have left, each with its commit's count.
     own_marks: Mutex<VecDeque<(u64, Unconfirmed)>>,
+    traces: Mutex<Traces>,
 }
 
 /// How far a transaction that writes nothing makes sure of its rows.
@@ -53,8 +55,8 @@ enum Reads {
 impl Rows {
     pub fn new(catalog: Catalog) -> Self {
         let verdict = watch::Sender::new(Err(Error::unavailable("it has not been checked yet")));
-        let trust =
-            Arc::new(Trust { verdict, commits: AtomicU64::new(0), own_marks: Mutex::default() });
+        let (commits, own_marks, traces) = Default::default();
+        let trust = Arc::new(Trust { verdict, commits, own_marks, traces });
         Self { catalog, trust, clock: Arc::default(), is_guarded: true, is_guessing: false }
     }
 
@@ -94,6 +96,10 @@ impl Rows {
         let mut own = self.trust.own_marks.lock();
         let covered = own.partition_point(|(count, _)| *count <= commits);
         own.drain(..covered).map(|(_, mark)| mark).collect()
+    }
+
+    pub fn traces(&self) -> MutexGuard<'_, Traces> {
+        self.trust.traces.lock()
     }
 
     /// Whatever is destroyed because time has passed must ask this.
@@ -222,7 +228,17 @@ impl Rows {
             self.record_clock().await?;
         }
         let began = Instant::now();
+        let is_traced = self.is_guarded && transaction.inner.has_writes();
+        let traced = is_traced.then(|| self.traces().add_to(transaction));
+        if let Some((trace, _)) = &traced {
+            // So the raise need not wait to read it.
+            self.catalog.guess_absent(&trace.key().0);
+        }
         let outcome = transaction.inner.commit().await;
+        // Before the commit is counted, so that a raise which covers it looks for its trace.
+        if let Some((trace, deleted)) = traced {
+            self.traces().note(trace, deleted, &outcome);
+        }
         METRICS.catalog_commit_seconds.observe(began.elapsed().as_secs_f64());
         if self.is_guarded {
             let mut own = self.trust.own_marks.lock();

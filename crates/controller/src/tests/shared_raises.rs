@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 
+use futures::future::join_all;
 use futures::poll;
 use silt_base::Membership;
 use silt_testkit::until;
@@ -87,7 +88,8 @@ async fn no_raise_vouches_for_a_catalog_that_lacks_one_whose_copy_is_still_on_it
     let (fixture, store) = on_faulty_store().await;
     // A backup of a lost catalog that counted on while puts failed.
     let early = fixture.back_up().await;
-    fixture.put(&Edition(edition(&fixture).await + 10)).await;
+    let later = Edition(edition(&fixture).await + 10);
+    fixture.controller.rows.unguarded().write(|it| it.put(&later)).await.unwrap();
     let sibling = fixture.back_up().await;
     fixture.restore(&early).await;
 
@@ -131,15 +133,49 @@ async fn an_idle_controller_outlasts_any_number_of_other_starts() {
     }
 }
 
+#[tokio::test]
+async fn a_restore_between_a_change_and_its_raise_confirms_nothing() {
+    for later_commits in [0, 1, 150] {
+        let fixture = Fixture::new().await;
+        let backup = fixture.back_up().await;
+        fixture.raise_horizon(200).await;
+        fixture.restore(&backup).await;
+        join_all((0..later_commits).map(|_| fixture.put(&fixture.tenant))).await;
+        for _ in 0..2 {
+            let outcome = kind(confirm_beside(&fixture).await.unwrap());
+            assert_eq!(outcome, Some(ErrorKind::Damaged), "a lost change is confirmed");
+        }
+    }
+}
+
+#[tokio::test]
+async fn confirmed_commits_leave_no_rows_behind() {
+    let fixture = Fixture::new().await;
+    let rows_after = async |commits| {
+        join_all((0..commits).map(|_| fixture.raise_horizon(200))).await;
+        confirm_beside(&fixture).await.unwrap().unwrap();
+        fixture.back_up().await.len()
+    };
+    let before = rows_after(1).await;
+    for commits in [150, 50, 15, 4] {
+        rows_after(commits).await;
+    }
+    assert!(rows_after(1).await <= before);
+}
+
 /// An open bug: see the known issues in README.md.
 #[tokio::test]
 #[should_panic(expected = "a lost change is confirmed")]
-async fn a_restore_between_a_change_and_its_raise_confirms_nothing() {
+async fn a_restore_between_a_repeat_and_its_raise_confirms_nothing() {
     let fixture = Fixture::new().await;
-    let backup = fixture.back_up().await;
-    fixture.raise_horizon(200).await;
+    let other = fixture.another_controller();
+    other.bootstrap.check_catalog().await.unwrap();
+    let (backup, wanted) = (fixture.back_up().await, CreateBranch::fork("new", "main"));
+    for controller in [&fixture.controller, &other] {
+        controller.branches.create(&fixture.tenant, &wanted, RequestId::new(2)).await.unwrap();
+    }
     fixture.restore(&backup).await;
-    confirm_beside(&fixture).await.unwrap().expect_err("a lost change is confirmed");
+    other.bootstrap.rollback_guard.confirm().await.expect_err("a lost change is confirmed");
 }
 
 #[tokio::test]

@@ -9,7 +9,8 @@ use silt_base::{Error, ErrorKind, Result};
 use silt_consensus::witness::{CatalogMark, Proof};
 use tokio::time::Instant;
 
-use super::{CatalogRollbackGuard, INTERVAL, Seen, check_raises};
+use super::checks::check_raises;
+use super::{CatalogRollbackGuard, INTERVAL, Seen};
 use crate::bootstrap::Witnesses;
 use crate::metrics::METRICS;
 use crate::rows::{Appointment, Edition, Key, Raises};

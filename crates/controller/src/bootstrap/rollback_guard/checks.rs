@@ -48,9 +48,13 @@ pub(super) fn check_raises<'a>(
 /// `known` must have been read after `own` was made.
 pub(super) fn check_own(known: &Raises, own: Option<Raise>, latest: u64) -> Result<()> {
     if own.is_some_and(|own| known.lacks_own(&own)) {
-        return Err(old_copy("it was put back while this controller ran", latest));
+        return Err(put_back(latest));
     }
     Ok(())
+}
+
+pub(super) fn put_back(latest: u64) -> Error {
+    old_copy("it was put back while this controller ran", latest)
 }
 
 fn old_copy(evidence: &str, seen: u64) -> Error {

@@ -12,6 +12,7 @@
 mod appointments;
 mod checks;
 mod marks;
+mod raising;
 mod vouching;
 
 use std::sync::Arc;
@@ -20,17 +21,18 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use silt_api::Timestamp;
-use silt_base::{ClusterVersion, Error, ErrorKind, Result};
+use silt_base::{Error, ErrorKind, Result};
 use silt_consensus::witness::{Lease, Proof};
 use silt_objects::Objects;
 use tokio::sync::{Mutex, Semaphore, watch};
 
-use self::checks::{check, check_own, check_raises};
+use self::checks::check;
+use self::raising::Raised;
 use super::edition_copies::{EditionCopies, Listing};
 use super::shared_raises::{Need, SharedRaises};
 use super::{CatalogRestore, Witnesses};
 use crate::metrics::METRICS;
-use crate::rows::{Appointment, Decision, Edition, Key, Raise, Raises, Rows, Unconfirmed, Version};
+use crate::rows::{Decision, Edition, Key, Raise, Rows, Unconfirmed};
 
 /// Less than it takes to restore a catalog.
 const LISTING_LIFE: Duration = Duration::from_millis(500);
@@ -92,15 +94,6 @@ struct Seen {
     readings: u64,
 }
 
-/// The catalog, as a raise has left it.
-struct Raised {
-    raise: Raise,
-    raises: Raises,
-    appointment: Option<Appointment>,
-    /// Whether it can be [`Seen::own`].
-    stays_listed: bool,
-}
-
 impl CatalogRollbackGuard {
     pub fn new(rows: &Rows, objects: Objects, lost: Option<u64>) -> Self {
         let start = rand::random();
@@ -150,6 +143,7 @@ impl CatalogRollbackGuard {
         let listing = self.copies.list().await?;
         (seen.edition, seen.last_raise, seen.copied) = (listing.latest, None, None);
         seen.own = None;
+        self.rows.traces().begin(self.start);
         seen.readings += 1;
         let verdict = match self.ask_witnesses(&mut seen).await {
             Ok(()) => self.check_against(&listing, None).await,
@@ -237,6 +231,7 @@ impl CatalogRollbackGuard {
             error = self.keep_copying() => error,
             error = self.keep_forgetting_leftovers() => error,
             never = self.keep_forgetting_witnessed() => match never {},
+            never = self.keep_deleting_traces() => match never {},
             never = self.forget_confirmed() => match never {},
             never = self.copies.keep_deleting_old() => match never {},
         }
@@ -367,56 +362,5 @@ impl CatalogRollbackGuard {
             (latest.0 < raise.attempt).then(|| *latest = (raise.attempt, changes)).is_some()
         });
         Ok(())
-    }
-
-    /// Commits the next edition. Without a `listing`, the last one stands in.
-    async fn raise(&self, seen: &mut Seen, listing: Option<&Listing>) -> Result<Raised> {
-        let latest = seen.copied.map_or(0, |raise| raise.edition);
-        let last_listing = Listing { latest, raises: Vec::from_iter(seen.copied) };
-        let listing = listing.unwrap_or(&last_listing);
-        seen.edition = seen.edition.max(listing.latest);
-        seen.attempts += 1;
-        seen.readings += 1;
-        let Seen { edition: least, attempts: attempt, last_raise, own, .. } = *seen;
-        let rows = self.rows.speculative();
-        let raise = rows.transact(|transaction| async move {
-            let keys = (Key::all(), Key::all(), Key::<Appointment>::all(), Key::<Version>::all());
-            let (edition, raises, mut appointment, version) = tokio::try_join!(
-                transaction.get(&keys.0),
-                transaction.get(&keys.1),
-                transaction.get(&keys.2),
-                transaction.get(&keys.3),
-            )?;
-            let Edition(edition) = edition.unwrap_or_default();
-            check(edition, least)?;
-            let mut raises = raises.unwrap_or_default();
-            // This raise settles all editions below the listed ones, so no later check would see them.
-            let listing = self.copies.extend(listing, &raises).await?;
-            // The listing may lack the last one, and this raise would vouch for it from now on.
-            check_raises(&raises, listing.raises.iter().chain(&last_raise), listing.latest)?;
-            check_own(&raises, own, least)?;
-            let raise = Raise { edition: edition + 1, start: self.start, attempt };
-            raises.add(raise, listing.latest);
-            transaction.put(&raises);
-            transaction.put(&Edition(raise.edition));
-            if let Some((appointment, witnesses)) =
-                appointment.as_mut().zip(self.witnesses.as_ref())
-            {
-                let holders = appointment.holders.len();
-                self.lease.lock().join_or_leave(appointment, witnesses.controller);
-                if appointment.holders.len() != holders {
-                    transaction.put(&*appointment);
-                }
-            }
-            let stays_listed =
-                version.is_some_and(|it| it.cluster >= ClusterVersion::CHECKED_HISTORY);
-            Ok(Raised { raise, raises, appointment, stays_listed })
-        });
-        let raised = raise.await?;
-        METRICS.catalog_raises.inc();
-        (seen.edition, seen.last_raise) = (raised.raise.edition, Some(raised.raise));
-        seen.own = raised.stays_listed.then_some(raised.raise);
-        self.note_appointment(raised.appointment.as_ref());
-        Ok(raised)
     }
 }
