@@ -20,6 +20,7 @@
 //! | `write-probe` | nothing: it shows that puts work again | a node whose put has failed |
 //! | `first-members/<tenant>/<timeline>` | the acceptors of a timeline's first writer | controllers |
 //! | `later-members/<tenant>/<timeline>/<generation>` | how a change of its acceptors ended | controllers |
+//! | `later-members/<tenant>/[<timeline>/]deleted` | nothing: that tenant or branch is deleted | controllers |
 //! | `acceptors/<name>` | its address | that acceptor |
 //! | `images/<image>/` | a snapshot that tenants fork from | controllers; page servers free an import's |
 //! | `read-profiles/` | which pages computes have read | page servers |
@@ -230,6 +231,13 @@ pub fn first_members_path(tenant: TenantId, timeline: TimelineId) -> Path {
 
 pub fn later_members_of_tenant(tenant: TenantId) -> Path {
     Path::from(format!("later-members/{tenant}"))
+}
+
+/// Shows an old catalog that a tenant, or the branch that had one of its timelines, is deleted. It
+/// lies where every release removes it with them.
+pub fn deletion_note_path(tenant: TenantId, timeline: Option<TimelineId>) -> Path {
+    let folder = timeline.map(|timeline| later_members_prefix(tenant, timeline));
+    folder.unwrap_or_else(|| later_members_of_tenant(tenant)).join("deleted")
 }
 
 pub fn later_members_prefix(tenant: TenantId, timeline: TimelineId) -> Path {

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -59,12 +60,11 @@ impl Reclaimer {
             self.computes.forget(timeline.id, is_read).await;
         }
         if is_read {
-            if timeline.is_ended {
-                let objects = self.deletions.pass_for(&timeline).await?;
-                self.delete_objects(objects, &server_logs::prefix(reference)).await?;
-            }
-            let task = self.gc_schedule.prompt_cleanup(reference);
-            return self.rows.write(|transaction| transaction.put(&task)).await;
+            // Neither waits for the other: a store may be full, and deletions may be held.
+            let note =
+                timeline.is_ended.then(|| self.history.search.note_branch_deletion(&timeline));
+            let (noted, tidied) = tokio::join!(OptionFuture::from(note), self.tidy(&timeline));
+            return noted.unwrap_or(Ok(())).and(tidied);
         }
         let log = self.history.log(&timeline);
         let objects = match self.deletions.pass_for(&timeline).await {
@@ -85,6 +85,16 @@ impl Reclaimer {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
             _ => self.remove_rows(reference).await,
         }
+    }
+
+    /// Frees what it can of a timeline that is still read.
+    async fn tidy(&self, timeline: &Timeline) -> Result<()> {
+        if timeline.is_ended {
+            let objects = self.deletions.pass_for(timeline).await?;
+            self.delete_objects(objects, &server_logs::prefix(timeline.reference())).await?;
+        }
+        let task = self.gc_schedule.prompt_cleanup(timeline.reference());
+        self.rows.write(|transaction| transaction.put(&task)).await
     }
 
     /// Deletes the objects of a timeline that is unreachable, or has been reclaimed.

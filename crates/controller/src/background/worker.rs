@@ -93,7 +93,10 @@ impl Worker {
             Work::FinishChange { tenant, branch } => {
                 self.branches.finish_change(*tenant, branch).await
             }
-            Work::FinishTenantDeletion(facts) => self.tenants.finish_deletion(facts).await,
+            Work::FinishTenantDeletion(facts) => {
+                self.tenants.finish_deletion(facts).await?;
+                self.reclaimer.history.search.note_tenant_deletion(facts).await
+            }
             Work::Seal(timeline) => self.branches.seal_late(*timeline).await,
             Work::EndSessions(timeline, old) => self.branches.end_sessions(*timeline, old).await,
             Work::TellProtection { tenant, branch } => {

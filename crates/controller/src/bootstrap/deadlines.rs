@@ -14,10 +14,14 @@ use crate::rows::{Branch, Change, DeletedBranch, DeletedTenant, Tenant};
 /// What is deleted stays until somebody purges it, but its row must name a time.
 const KEPT_FOR: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
+pub fn never() -> Timestamp {
+    Timestamp::now() + KEPT_FOR
+}
+
 /// Lifts every time to live, and puts off every purge that has not begun. The tasks for the old
 /// deadlines stay, and find nothing due.
 pub async fn lift_all(catalog_restore: &CatalogRestore) -> Result<()> {
-    let never = Timestamp::now() + KEPT_FOR;
+    let never = never();
     catalog_restore
         .rewrite(|transaction, mut branch: Branch| {
             let lifted = branch.expires_at.take();

@@ -11,15 +11,15 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use silt_api::{BRANCH_NAME_LENGTH_MAX, FIRST_BRANCH, TENANT_NAME_LENGTH_MAX, Timestamp};
 use silt_base::{Error, ErrorKind, Generation, Result};
-use silt_objects::{FIRST_MEMBERS, classify, first_members_path};
+use silt_objects::{FIRST_MEMBERS, classify, deletion_note_path, first_members_path};
 use silt_wire::Role;
 
-use super::CatalogRestore;
+use super::{CatalogRestore, deadlines};
 use crate::branches::new_branch;
 use crate::cluster::{members_object, set_owners};
 use crate::rows::{
-    AuditEntry, Branch, BranchId, BranchRecord, Key, Node, Owner, Owners, Pin, Row, Safeguards,
-    Tenant, TenantFacts, Timeline, TimelineRef, Transaction, Transfer, TransferId,
+    AuditEntry, Branch, BranchId, BranchRecord, DeletedTenant, Key, Node, Owner, Owners, Pin, Row,
+    Safeguards, Tenant, TenantFacts, Timeline, TimelineRef, Transaction, Transfer, TransferId,
 };
 
 const OBJECTS_AT_ONCE: usize = 32;
@@ -39,13 +39,22 @@ impl CatalogRestore {
         let mut records =
             with_unwritten(found.try_collect::<Vec<_>>().await?.into_iter().flatten());
         let name = |it: &BranchRecord| (it.branch.tenant, it.branch.name.clone());
+        let notes = self.deletion_notes(&records).await?;
+        let is_noted =
+            |it: &Timeline| notes.contains(&deletion_note_path(it.tenant.id, Some(it.id)));
         records.sort_by_key(|it| it.timeline.created_at);
-        let last_of_name: HashMap<_, _> =
-            records.iter().map(|it| (name(it), it.timeline.id)).collect();
-        records.sort_by_key(|it| it.tenant.created_at);
+        // Only the note on a branch's newest timeline is kept true.
+        let is_deleted: HashMap<_, _> =
+            records.iter().map(|it| ((name(it), it.branch.id.0), is_noted(&it.timeline))).collect();
+        let named = records.iter().filter(|it| !is_deleted[&(name(it), it.branch.id.0)]);
+        let last_of_name: HashMap<_, _> = named.map(|it| (name(it), it.timeline.id)).collect();
+        for BranchRecord { tenant, .. } in &mut records {
+            tenant.is_being_deleted = notes.contains(&deletion_note_path(tenant.facts.id, None));
+        }
+        records.sort_by_key(|it| (!it.tenant.is_being_deleted, it.tenant.created_at));
         let last_tenant: HashMap<_, _> =
             records.iter().map(|it| (it.tenant.facts.name.clone(), it.tenant.facts.id)).collect();
-        for record in &mut records {
+        for record in records.iter_mut().filter(|it| !it.tenant.is_being_deleted) {
             let TenantFacts { name, id, .. } = &mut record.tenant.facts;
             if last_tenant[name.as_str()] != *id && self.rows.get(&Owners::at(*id)).await?.is_none()
             {
@@ -54,7 +63,7 @@ impl CatalogRestore {
         }
         records.sort_by_key(|it| it.timeline.depth);
         for record in &records {
-            let is_last = last_of_name[&name(record)] == record.timeline.id;
+            let is_last = last_of_name.get(&name(record)) == Some(&record.timeline.id);
             let adopt = self.rows.transact(|transaction| async move {
                 self.adopt(&transaction, record.clone(), is_last, written).await
             });
@@ -69,6 +78,22 @@ impl CatalogRestore {
             }
         }
         Ok(())
+    }
+
+    /// The notes that there are on the tenants and timelines of `records`.
+    async fn deletion_notes(&self, records: &[BranchRecord]) -> Result<HashSet<Path>> {
+        let mut paths = HashSet::new();
+        for Timeline { tenant, id, .. } in records.iter().map(|it| &it.timeline) {
+            paths.extend([None, Some(*id)].map(|timeline| deletion_note_path(tenant.id, timeline)));
+        }
+        let look = |path: Path| async move {
+            match self.objects.head(&path).await.map_err(classify) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+                found => found.map(|_| Some(path)),
+            }
+        };
+        let found = stream::iter(paths).map(look).buffer_unordered(OBJECTS_AT_ONCE);
+        found.try_filter_map(|path| ready(Ok(path))).try_collect().await
     }
 
     /// The record of a timeline that the catalog lacks, or whose load it has not seen end.
@@ -169,7 +194,7 @@ impl CatalogRestore {
                 .map(|it| it.facts)
                 .ok_or_else(|| Error::not_kept("its tenant was purged"));
         }
-        if transaction.get(&tenant.key()).await?.is_some() {
+        if !tenant.is_being_deleted && transaction.get(&tenant.key()).await?.is_some() {
             tenant.facts.name = recovered(&tenant.facts.name, id.0, TENANT_NAME_LENGTH_MAX);
         }
         let nodes = self.rows.all(Key::<Node>::all()).await?;
@@ -180,9 +205,16 @@ impl CatalogRestore {
         set_owners(transaction, None, Some(&Owners { tenant: id, shards }));
         // Or the lease of its import would expire, and take the image.
         transaction.delete(Transfer::at(TransferId::of_import(tenant.facts.image)));
-        (tenant.is_being_deleted, tenant.policy.purge_at) = (false, None);
-        transaction.put(&tenant);
-        Ok(tenant.facts)
+        let facts = tenant.facts.clone();
+        tenant.policy.purge_at = tenant.is_being_deleted.then(deadlines::never);
+        match tenant.policy.purge_at {
+            Some(purge_at) => {
+                let (deleted_at, is_being_purged) = (Timestamp::now(), false);
+                transaction.put(&DeletedTenant { deleted_at, purge_at, is_being_purged, tenant });
+            }
+            None => transaction.put(&tenant),
+        }
+        Ok(facts)
     }
 }
 

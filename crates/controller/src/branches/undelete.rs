@@ -44,6 +44,11 @@ impl Branches {
             if tenant.policy.sanitizing == Sanitizing::InDoubt {
                 sanitizing::close(&transaction, &deleted.branch).await?;
             }
+            // It takes back the note of the deletion, which the last timeline with a writer has.
+            let kept = transaction.get(&Timeline::at(deleted.branch.timeline_ref())).await?;
+            if let Some(written) = kept.and_then(|it| it.parent_ref()) {
+                transaction.put(&Work::Reclaim(written).now());
+            }
             let origin = deleted.branch.origin_of(deleted.sealed);
             let continues = Some(Continuation { timeline: deleted.branch.timeline, origin });
             let branch = Branch {

@@ -1,12 +1,16 @@
 //! Keeps the [`BranchRecord`]s in object storage true of what happens to a branch without a writer.
 
 use object_store::ObjectStoreExt;
+use object_store::path::Path;
 use silt_base::{Result, TimelineId};
-use silt_objects::first_members_path;
+use silt_objects::{delete_all, deletion_note_path, first_members_path};
 
 use super::wal_search::promptly;
 use super::{WalSearch, members_object};
-use crate::rows::{Announcement, Branch, BranchRecord, Pin, Timeline, TimelineRef, WriteOff};
+use crate::rows::{
+    Announcement, Branch, BranchRecord, DeletedTenant, Pin, Row, TenantFacts, Timeline,
+    TimelineRef, WriteOff,
+};
 
 impl WalSearch {
     /// A rescue's heir may be forked before it is woken or uploaded, and an old catalog adopts no
@@ -51,5 +55,46 @@ impl WalSearch {
         let members = members_object::first_members(&path, &object)?;
         let object = members_object::encode(&path, &members, Some(&record));
         promptly(self.objects.put(&path, object.into())).await.map(drop)
+    }
+
+    /// Notes whether the tenant is deleted. A purged one loses its records instead.
+    pub async fn note_tenant_deletion(&self, tenant: &TenantFacts) -> Result<()> {
+        let key = &DeletedTenant::at(tenant);
+        let is_deleted = || async move { Ok(self.rows.get(key).await?.is_some()) };
+        self.note(deletion_note_path(tenant.id, None), is_deleted).await
+    }
+
+    /// Notes whether the branch in the record of a timeline that has `ended` still has that name.
+    pub async fn note_branch_deletion(&self, ended: &Timeline) -> Result<()> {
+        let path = first_members_path(ended.tenant.id, ended.id);
+        let object = self.read(&path).await?;
+        let record = object.and_then(|it| members_object::branch_record(&path, &it).ok()?);
+        // One that was made to be loaded is always deleted, and its name is never used again.
+        let Some(branch) = &record.map(|it| it.branch).filter(|it| !it.safeguards.is_staging)
+        else {
+            return Ok(());
+        };
+        let is_deleted = || async move {
+            let holder = self.rows.get(&branch.key()).await?;
+            let is_kept = self.rows.first(&Pin::on(ended.id)).await?.is_some();
+            Ok(is_kept && holder.is_none_or(|it| it.id != branch.id))
+        };
+        self.note(deletion_note_path(ended.tenant.id, Some(ended.id)), is_deleted).await
+    }
+
+    /// Looks again after each request, since a rival's may have landed before it.
+    async fn note<F>(&self, path: Path, is_deleted: impl Fn() -> F) -> Result<()>
+    where
+        F: Future<Output = Result<bool>>,
+    {
+        let mut noted = None;
+        loop {
+            let now = is_deleted().await?;
+            match now {
+                _ if noted.replace(now) == Some(now) => return Ok(()),
+                true => promptly(self.objects.put(&path, "".into())).await.map(drop)?,
+                false => delete_all(&self.objects, vec![path.clone()]).await?,
+            }
+        }
     }
 }

@@ -20,11 +20,13 @@ pub enum Work {
     Expire { tenant: TenantId, branch: String },
     /// Finishes a branch's deletion, reset or restore, should its request not have.
     FinishChange { tenant: TenantId, branch: String },
-    /// Deletes a tenant's branches and then its name, should its request not have.
+    /// Deletes a tenant's branches and then its name, should its request not have. Then notes in object
+    /// storage whether it is deleted, so an undelete queues it too.
     FinishTenantDeletion(TenantFacts),
     /// Removes what is left of a deleted tenant, once its timelines are gone.
     ReclaimTenant(PurgedTenant),
-    /// Removes a timeline that is ended and has no pins. Queues a cleanup of any other.
+    /// Removes a timeline that is ended and has no pins. Queues a cleanup of any other, and notes in
+    /// object storage whether its branch is deleted.
     Reclaim(TimelineRef),
     /// Removes what a page server uploaded after the timeline was reclaimed.
     Sweep(TimelineRef),

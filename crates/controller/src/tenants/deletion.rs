@@ -78,6 +78,7 @@ impl Tenants {
                         DeletedTenant { deleted_at, purge_at, is_being_purged: false, tenant };
                     transaction.put(&row.purge_task());
                     transaction.put(&row);
+                    transaction.put(&Work::FinishTenantDeletion(facts.clone()).now());
                 }
                 None => transaction.put(&Work::ReclaimTenant(tenant.into()).now()),
             }
@@ -121,6 +122,7 @@ impl Tenants {
             tenant.policy.purge_at = None;
             transaction.put(&tenant);
             transaction.put(&Work::CheckStorage(tenant.facts.clone()).now());
+            transaction.put(&Work::FinishTenantDeletion(tenant.facts.clone()).now());
             transaction.put(&Receipt::new(request));
             tenant.audit(request, "tenant.undelete").record(&transaction);
             Ok(tenant)
