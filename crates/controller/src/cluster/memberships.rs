@@ -144,7 +144,7 @@ impl Memberships {
     async fn is_another_disk_awaited(&self, current: Member) -> Result<bool> {
         let seats = self.seats_on_other_disks(current).await?;
         for seat in &seats {
-            if self.reachable(seat.timeline).await?.is_some() {
+            if self.awaiting(seat.timeline, current).await?.is_some() {
                 return Ok(true);
             }
         }
@@ -154,11 +154,21 @@ impl Memberships {
         // There may be more than were listed. This comes last, since it reads the disk's own seats too.
         let mut all = self.rows.scan(MemberIndex::on(current.node));
         while let Some(seat) = all.try_next().await? {
-            if seat.member != current && self.reachable(seat.timeline).await?.is_some() {
+            if seat.member != current && self.awaiting(seat.timeline, current).await?.is_some() {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// The timeline, which has a seat on another disk of that node, unless it casts no doubt on `current`.
+    async fn awaiting(&self, timeline: TimelineRef, current: Member) -> Result<Option<Timeline>> {
+        let Some(row) = self.reachable(timeline).await? else { return Ok(None) };
+        // That one timeline is gone does not show that the disk is real. The WAL of another does.
+        let is_harmless = row.is_membership_unverified()
+            && self.rows.first(&MemberIndex::of(current)).await?.is_some()
+            && Box::pin(self.search.was_reclaimed(&row)).await;
+        Ok((!is_harmless).then_some(row))
     }
 
     /// The timeline, unless it has neither a name nor a pin. Nobody needs its WAL then, for good, so
@@ -195,7 +205,7 @@ impl Memberships {
         let doubtful = placement::new_doubtful_majority(&self.nodes.roster(), joint);
         for &disk in &doubtful {
             for seat in self.seats_on_other_disks(disk).await? {
-                let row = self.reachable(seat.timeline).await?;
+                let row = self.awaiting(seat.timeline, disk).await?;
                 let is_stranded = |it| placement::is_quorum_displaced(&self.nodes.roster(), &it);
                 if row.and_then(|row| row.membership).is_some_and(is_stranded) {
                     return Err(placement::on_new_disks(doubtful));

@@ -1,5 +1,7 @@
 //! Keeps the [`BranchRecord`]s in object storage true of what happens to a branch without a writer.
 
+use std::time::Duration;
+
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use silt_base::{Result, TimelineId};
@@ -12,7 +14,17 @@ use crate::rows::{
     TimelineRef, WriteOff,
 };
 
+/// A fork may be waiting, and can often do without the answer.
+const RECLAIM_PATIENCE: Duration = Duration::from_secs(1);
+
 impl WalSearch {
+    /// Whether a lost catalog is known to have reclaimed the timeline: its record was stored, and is gone.
+    pub async fn was_reclaimed(&self, timeline: &Timeline) -> bool {
+        let look =
+            || tokio::time::timeout(RECLAIM_PATIENCE, self.first_members(timeline.reference()));
+        timeline.announcement == Some(Announcement::Made) && matches!(look().await, Ok(Ok(None)))
+    }
+
     /// A rescue's heir may be forked before it is woken or uploaded, and an old catalog adopts no
     /// fork without its parent. Once it has a name, only its pin leads to it.
     pub async fn announce_heir(&self, rescued: TimelineRef) -> Result<()> {

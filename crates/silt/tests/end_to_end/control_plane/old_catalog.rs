@@ -196,7 +196,6 @@ async fn with_a_fork_that_no_disk_remembers() -> Shop {
 }
 
 #[tokio::test]
-#[should_panic(expected = "are on new disks")]
 async fn a_branch_that_only_an_old_catalog_remembers_keeps_no_fork_from_starting() {
     let shop = with_a_fork_that_no_disk_remembers().await;
     let api = shop.api.clone().retrying_for(Duration::from_secs(10));
