@@ -190,6 +190,8 @@ impl Service for Controller {
 
     async fn password(&self, caller: &Principal, login: Login) -> Result<Lookup> {
         caller.require(&[Role::Gateway])?;
+        // The password may have been replaced after the snapshot.
+        self.bootstrap.rollback_guard.check_restore_vouched_for().await?;
         // Strangers choose the tenant's name here, so this must not count against its share. The
         // gateway bounds how many of them it asks about at once.
         let login = &login;
@@ -209,6 +211,7 @@ impl Service for Controller {
     ) -> Result<Placement> {
         caller.require(&[Role::Gateway])?;
         let _admitted = self.admission.admit_wake(&login)?;
+        self.bootstrap.rollback_guard.check_restore_vouched_for().await?;
         let occasion =
             Occasion::Login { gateway, role: &login.role, proven: &proven, at: login.at, stops };
         let name = &login.branch;

@@ -3,7 +3,10 @@
 use std::fs;
 use std::time::Duration;
 
-use silt_api::{At, CreateBranch, CreateTenant, CreateToken, Timestamp, UpdateTenant};
+use silt_api::{
+    At, CreateBranch, CreateEmptyBranch, CreateTenant, CreateToken, ReplaceBranch, Timestamp,
+    UpdateTenant,
+};
 use silt_base::ErrorKind::{Conflict, Unavailable};
 use silt_testkit::{Cluster, Session, until};
 
@@ -136,6 +139,38 @@ async fn no_revoked_token_gets_a_url_before_the_witnesses_have_answered() {
 }
 
 #[tokio::test]
+async fn nor_does_a_replaced_password_log_in() {
+    let shop = Shop::with_witnessed_snapshots().await;
+    let lsn = shop.write("main", 2).await;
+    shop.api.upload("shop", "main").await.unwrap();
+    let old = shop.url("main", Some(lsn)).await.unwrap();
+    let rotate = async || drop(shop.cluster.silt("branch rotate-password shop/main").await);
+    shop.restore_without(rotate).await;
+    for node in ["pageserver-1", "pageserver-2", "compute-1", "gateway-1"] {
+        shop.cluster.start_node(node).await;
+    }
+    let login = tokio::time::timeout(Duration::from_secs(8), Session::try_connect(&old)).await;
+    assert!(!matches!(login, Ok(Ok(_))), "the replaced password works");
+}
+
+/// An open bug: see the known issues in README.md.
+#[tokio::test]
+#[should_panic(expected = "a revoked token works")]
+async fn nor_does_a_copy_that_was_put_in_place_by_hand_take_a_revoked_token() {
+    let shop = Shop::with_witnessed_snapshots().await;
+    let token = shop.api.create_token(&Default::default()).await.unwrap();
+    shop.copy_catalog("catalog.redb", "old").await;
+    shop.cluster.start_node(CONTROLLER).await;
+    shop.api.revoke_token(&token.id).await.unwrap();
+    shop.stop_with_changes_that_only_witnesses_know().await;
+    let dir = shop.cluster.dir_of(CONTROLLER);
+    fs::copy(dir.join("old"), dir.join("catalog.redb")).unwrap();
+    shop.cluster.start_node(CONTROLLER).await;
+    let revoked = shop.api.with_token(token.secret.as_deref()).retrying_for(Duration::ZERO);
+    revoked.showing_unconfirmed().branch("shop", "main").await.expect_err("a revoked token works");
+}
+
+#[tokio::test]
 async fn a_rescue_needs_consent_for_each_acceptor_that_only_the_lost_catalog_knew() {
     let shop = Shop::with_backup().await;
     let (cluster, objects) = (&shop.cluster, shop.cluster.dir().join("objects"));
@@ -243,6 +278,73 @@ async fn so_does_a_copy_that_was_never_opened() {
     shop.restore_catalog(true, &FIRST).await;
     shop.api.lsn("copy", "main").await.unwrap();
     assert_eq!(super::steps(&Session::connect(&url).await).await, "1");
+}
+
+#[tokio::test]
+async fn so_does_a_copy_that_was_being_loaded_at_the_backup() {
+    let shop = Shop::with_backup().await;
+    let (cluster, api) = (&shop.cluster, &shop.api);
+    api.create_tenant(&CreateTenant::named("copy")).await.unwrap();
+    api.create_empty_branch("copy", "load", &CreateEmptyBranch { ttl_seconds: None })
+        .await
+        .unwrap();
+    shop.back_up().await;
+    let load = Session::connect(&cluster.url("copy/load").await).await;
+    load.execute("create table steps as select 1 as step").await;
+    let loaded = ReplaceBranch { with: "load".into(), masked: false };
+    api.replace_branch("copy", "main", &loaded, Default::default()).await.unwrap();
+    let url = cluster.url("copy/main").await;
+
+    shop.restore_catalog(true, &FIRST).await;
+    api.lsn("copy", "main").await.unwrap();
+    assert_eq!(super::steps(&Session::connect(&url).await).await, "1");
+}
+
+#[tokio::test]
+async fn what_was_deleted_since_the_backup_takes_no_name_from_what_was_undeleted() {
+    let shop = Shop::with_backup().await;
+    let (cluster, api) = (&shop.cluster, &shop.api);
+    let mut first = None;
+    for step in [2, 3] {
+        api.create_tenant(&CreateTenant::named("later")).await.unwrap();
+        let session = Session::connect(&cluster.url("later/main").await).await;
+        session.execute(&format!("create table steps as select {step} as step")).await;
+        cluster.silt("tenant delete later").await;
+        shop.fork("work", "main", None).await.unwrap();
+        shop.write("work", step).await;
+        for verb in ["protect", "unprotect", "delete"] {
+            cluster.silt(&format!("branch {verb} shop/work")).await;
+        }
+        let id = async |list| cluster.json(list).await[0]["id"].as_str().unwrap().to_owned();
+        first.get_or_insert((
+            id("tenant list --deleted").await,
+            id("branch list shop --deleted").await,
+        ));
+    }
+    let until_noted = async |count| {
+        let notes = cluster.dir().join("objects/later-members");
+        let is_so = async || silt_testkit::files_under(&notes).len() == count;
+        until("object storage knows what is deleted", is_so).await;
+    };
+    until_noted(4).await;
+    let (tenant, branch) = first.unwrap();
+    cluster.silt(&format!("tenant undelete later --id {tenant}")).await;
+    cluster.silt(&format!("branch undelete shop/work --id {branch}")).await;
+    until_noted(2).await;
+
+    shop.restore_catalog(true, &FIRST).await;
+    api.lsn("later", "main").await.unwrap();
+    assert_eq!(super::steps(&Session::connect(&cluster.url("later/main").await).await).await, "2");
+    shop.fork("check", "work", None).await.unwrap();
+    assert_eq!(shop.steps("check").await, "1,2");
+
+    let deleted = cluster.json("tenant list --deleted").await;
+    cluster.silt("tenant delete later").await;
+    cluster
+        .silt(&format!("tenant undelete later --id {}", deleted[0]["id"].as_str().unwrap()))
+        .await;
+    api.lsn("later", "main").await.unwrap();
+    assert_eq!(super::steps(&Session::connect(&cluster.url("later/main").await).await).await, "3");
 }
 
 /// An open bug: see the known issues in README.md.
