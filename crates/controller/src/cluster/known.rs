@@ -63,6 +63,8 @@ pub struct Known {
     pub(super) absent_at: Timestamp,
     /// The disk that was last found to be no stand-in, and in which run of the node.
     pub(super) own_disk: Option<(Member, BootId)>,
+    /// Whether this controller has seen its row in the catalog, so that a missing one means a removal.
+    pub(super) was_stored: bool,
     /// How often it has started since it last served.
     pub(super) starts: u32,
     /// What this controller has placed on it since its last heartbeat.
@@ -94,6 +96,7 @@ impl Known {
             last_heartbeat: None,
             absent_at: Timestamp::default(),
             own_disk: None,
+            was_stored: false,
             starts: 0,
             placed: 0,
             is_serving: None,

@@ -33,7 +33,7 @@ pub use acceptor_names::AcceptorNames;
 pub use clocks::Clocks;
 pub use marks::Marks;
 pub use memberships::{Memberships, crowding, set_membership, unindex};
-pub use nodes::Nodes;
+pub use nodes::{Nodes, require_nodes};
 pub use shards::{READ_HEAD_START, Shards, set_owners};
 pub use skew::SETBACK_TOLERANCE;
 pub use unwritten::Verified;

@@ -1,6 +1,6 @@
 //! Keeps the roster current, from heartbeats and from the catalog.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -22,6 +22,8 @@ use crate::rows::{
 
 const TICK: Duration = Duration::from_millis(100);
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// How long it takes at most to read the heartbeats that waited while this controller was paused.
+const OLD_HEARTBEATS_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Nodes {
     me: NodeName,
@@ -33,6 +35,9 @@ pub struct Nodes {
     syncing: tokio::sync::Mutex<()>,
     /// The nodes whose rows are behind what they have said.
     unsaved: Mutex<BTreeSet<NodeName>>,
+    /// The nodes that were removed before this controller found them silent, and for how many more
+    /// ticks their heartbeats may be older than that. It is locked only while `roster` is.
+    removed: Mutex<BTreeMap<NodeName, Duration>>,
     news: tokio::sync::Notify,
 }
 
@@ -46,6 +51,7 @@ impl Nodes {
             host_names: Mutex::default(),
             syncing: tokio::sync::Mutex::default(),
             unsaved: Mutex::default(),
+            removed: Mutex::default(),
             news: tokio::sync::Notify::new(),
         }
     }
@@ -83,6 +89,12 @@ impl Nodes {
     pub fn hear(&self, heartbeat: &Heartbeat) -> Result<()> {
         let mut roster = self.roster();
         let before = roster.get(heartbeat.name).map(|known| &known.row);
+        if before.is_none() && self.removed.lock().contains_key(&heartbeat.name) {
+            return Err(Error::unavailable(format_args!(
+                "{} has just been removed",
+                heartbeat.name
+            )));
+        }
         if let Some(other) = before.filter(|before| before.role != heartbeat.role) {
             return Err(Error::conflict(format_args!("{} is a {}", other.name, other.role)));
         }
@@ -249,6 +261,10 @@ impl Nodes {
                     None => tracing::info!(%node, "letting a node back in"),
                 }
             }
+            self.removed.lock().retain(|_, left| {
+                *left = left.saturating_sub(TICK);
+                !left.is_zero()
+            });
             roster.note_absences(Timestamp::now());
             let heard = roster.heard_count();
             node.update_status(|status| status.figures.extend([(NODES_HEARD.into(), heard)]));
@@ -304,6 +320,10 @@ impl Nodes {
         for name in names.into_iter().filter(|name| !stored_names.contains(name)) {
             if roster.get(name).is_none_or(Known::is_silent) {
                 roster.forget(name);
+            } else if roster.get(name).is_some_and(|known| self.needs_row(known)) {
+                // If it still runs, it joins again as a new node does.
+                roster.forget(name);
+                self.removed.lock().insert(name, OLD_HEARTBEATS_WITHIN);
             } else {
                 self.unsaved.lock().insert(name);
             }
@@ -311,6 +331,11 @@ impl Nodes {
         drop(roster);
         self.learn(stored);
         Ok(())
+    }
+
+    /// Whether the node counts as removed if the catalog lacks it.
+    fn needs_row(&self, node: &Known) -> bool {
+        node.was_stored && node.row.name != self.me
     }
 
     /// Takes in the catalog's rows.
@@ -326,7 +351,8 @@ impl Nodes {
     async fn save(&self, name: NodeName) -> Result<()> {
         let update = self.rows.transact(|transaction| async move {
             let stored = transaction.get(&rows::Node::at(name)).await?;
-            let heard = self.roster().get(name).map(|known| known.row.clone());
+            let may_save = |known: &&Known| stored.is_some() || !self.needs_row(known);
+            let heard = self.roster().get(name).filter(may_save).map(|known| known.row.clone());
             if let Some(row) = heard.map(|heard| heard.over(stored.as_ref()))
                 && Some(&row) != stored.as_ref()
             {
@@ -340,6 +366,12 @@ impl Nodes {
         });
         update.await
     }
+}
+
+/// Fails `transaction` if one of `members` has been removed: the roster is as old as a pause was long.
+pub fn require_nodes(transaction: &Transaction, roster: &Roster, members: &[Member]) {
+    let stored = members.iter().filter(|it| roster.get(it.node).is_some_and(|it| it.was_stored));
+    stored.for_each(|member| transaction.require(rows::Node::at(member.node)));
 }
 
 /// Writes the request's receipt and its event, unless it has taken effect before.

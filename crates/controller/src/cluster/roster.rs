@@ -100,12 +100,11 @@ impl Roster {
 
     /// Takes in a node's row. What a node said of itself is newer than any row.
     pub fn learn(&mut self, row: Node) {
-        match self.nodes.get_mut(&row.name) {
-            Some(known) if known.is_heard() => {
-                known.row.is_draining = row.is_draining;
-            }
-            Some(known) => known.row = row,
-            None => drop(self.nodes.insert(row.name, Known::unheard(row))),
+        let known = self.nodes.entry(row.name).or_insert_with(|| Known::unheard(row.clone()));
+        known.was_stored = true;
+        match known.is_heard() {
+            true => known.row.is_draining = row.is_draining,
+            false => known.row = row,
         }
     }
 
@@ -126,8 +125,9 @@ impl Roster {
             return;
         }
         if is_new_run || known.is_serving != Some(heartbeat.is_serving) {
-            let Known { absent_at, own_disk, starts, .. } = *known;
-            *known = Known { absent_at, own_disk, starts, ..Known::unheard(row.clone()) };
+            let Known { absent_at, own_disk, was_stored, starts, .. } = *known;
+            *known =
+                Known { absent_at, own_disk, was_stored, starts, ..Known::unheard(row.clone()) };
         }
         (known.row, known.status) = (row, heartbeat.status.clone());
         (known.is_serving, known.silence) = (Some(heartbeat.is_serving), Duration::ZERO);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::{Mutex, MutexGuard};
@@ -193,7 +194,11 @@ impl Rows {
             let (catalog, guesses) = (self.catalog().await?, self.is_guessing && attempts == 0);
             let transaction =
                 Transaction::new(if guesses { catalog.begin_guessing() } else { catalog.begin() });
-            match body(transaction.clone()).await {
+            let outcome = match body(transaction.clone()).await {
+                Ok(value) => transaction.check_required().await.map(|()| value),
+                failure => failure,
+            };
+            match outcome {
                 Ok(value) if self.finish(&transaction, reads).await? => return Ok(value),
                 Err(error) if transaction.inner.is_current().await? => return Err(error),
                 Ok(_) | Err(_) => attempts += 1,
@@ -260,11 +265,12 @@ impl Rows {
 pub struct Transaction {
     inner: Arc<silt_catalog::Transaction>,
     marks: Arc<Mutex<Vec<Unconfirmed>>>,
+    required: Arc<Mutex<Vec<String>>>,
 }
 
 impl Transaction {
     fn new(inner: silt_catalog::Transaction) -> Self {
-        Self { inner: Arc::new(inner), marks: Arc::default() }
+        Self { inner: Arc::new(inner), marks: Arc::default(), required: Arc::default() }
     }
 
     pub async fn get<R: Row>(&self, key: &Key<R>) -> Result<Option<R>> {
@@ -281,6 +287,21 @@ impl Transaction {
     /// Spares a [guessing](Rows::guessing) transaction the read of a row that is seldom there.
     pub fn expect_absent<R>(&self, key: Key<R>) {
         self.inner.expect_absent(&key.0);
+    }
+
+    /// Has [`Rows::transact`] fail unless the row is there. It is for code that cannot wait.
+    pub fn require<R>(&self, key: Key<R>) {
+        self.required.lock().push(key.0);
+    }
+
+    async fn check_required(&self) -> Result<()> {
+        let keys = std::mem::take(&mut *self.required.lock());
+        let checks = keys.into_iter().map(|key| async move {
+            let gone =
+                || Error::unavailable(format_args!("{key} has just been removed; try again"));
+            self.inner.get(&key).await?.ok_or_else(gone)
+        });
+        try_join_all(checks).await.map(drop)
     }
 
     pub fn put(&self, row: &impl Row) {

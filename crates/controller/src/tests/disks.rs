@@ -73,3 +73,35 @@ async fn no_vouch_is_advised_for_want_of_a_disk_that_no_timeline_counts_on() {
     controller.rows.write(|transaction| transaction.delete(seat.key())).await.unwrap();
     silt_testkit::until("the advice is gone", async || !is_advised().await).await;
 }
+
+#[tokio::test]
+async fn a_controller_that_slept_through_a_removal_neither_uses_the_node_nor_brings_it_back() {
+    let fixture = Fixture::new().await;
+    let (sleeper, awake) = (&fixture.controller, fixture.another_controller());
+    awake.bootstrap.check_catalog().await.unwrap();
+    let hear = |node| {
+        let mut acceptor = heartbeat(Role::Acceptor, node);
+        acceptor.status.incarnation = Some(Incarnation(1));
+        sleeper.nodes.hear(&acceptor).ok();
+    };
+    ["a", "b", "c"].into_iter().for_each(hear);
+    sleeper.nodes.hear(&heartbeat(Role::Compute, "host")).unwrap();
+    sleeper.nodes.sync().await.unwrap();
+    awake.nodes.remove(name("c"), Ok(()), true, RequestId::new(2)).await.unwrap();
+
+    let wanted = silt_api::CreateBranch::fork("new", "main");
+    let place = sleeper.admission.admit_wake(&"app.shop.new".parse().unwrap()).ok();
+    sleeper.waker.fork(&fixture.tenant, &wanted, RequestId::new(3), place).await.ok();
+    let seat = sleeper.rows.first(&crate::rows::MemberIndex::on(name("c"))).await.unwrap();
+    let is_back = async || {
+        hear("c");
+        sleeper.nodes.sync().await.unwrap();
+        sleeper.rows.get(&crate::rows::Node::at(name("c"))).await.unwrap().is_some()
+    };
+    // These heartbeats have waited in its socket.
+    assert_eq!([seat.is_some(), is_back().await, is_back().await], [false; 3]);
+    tokio::select! {
+        () = sleeper.nodes.keep_time(&sleeper.node) => {}
+        () = silt_testkit::until("one that still runs joins again", is_back) => {}
+    }
+}

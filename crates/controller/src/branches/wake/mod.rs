@@ -21,7 +21,9 @@ use super::sanitizing::{check_login, is_app_ordinary};
 use super::{BranchPath, Branches, Logins, is_for_a_run};
 use crate::admission::Admitted;
 use crate::cluster::hosts::{self, PlacementHints};
-use crate::cluster::{Memberships, Nodes, Shards, Verified, placement, set_membership};
+use crate::cluster::{
+    Memberships, Nodes, Shards, Verified, placement, require_nodes, set_membership,
+};
 use crate::computes::Computes;
 use crate::history::History;
 use crate::metrics::METRICS;
@@ -432,6 +434,7 @@ impl Waker {
         if is_first_writer {
             let mut roster = self.nodes.roster();
             let members = placement::members(&roster)?;
+            require_nodes(transaction, &roster, &members);
             members.iter().for_each(|member| roster.count_placed(member.node));
             let first = Membership { generation: Generation(1), members, successors: None };
             timeline.announcement = Some(Announcement::Due);
