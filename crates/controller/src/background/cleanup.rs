@@ -104,8 +104,8 @@ impl Cleaner {
     async fn advance_horizon(&self, timeline: &Timeline, uploads: &Uploads) -> Result<Lsn> {
         let uploaded = uploads.everywhere();
         let is_finished = timeline.is_ended && uploaded > timeline.start && {
-            let head = self.history.log(timeline).head().await;
-            uploaded >= self.history.or_written_off(timeline, head).await?
+            let log = self.history.log(timeline);
+            uploaded >= self.history.head_or_write_off(timeline, log.head()).await?
         };
         let edge = self.rows.clock().ago(window(&self.rows, timeline).await?);
         let horizon = self.horizon_for(timeline, uploads, edge).await?;

@@ -22,6 +22,7 @@ use quick_cache::sync::Cache;
 use silt_api::{At, Timestamp};
 use silt_base::{Error, ErrorKind, Lsn, Result, Shard, Term, TimelineId, planted};
 use silt_consensus::TermLsn;
+use silt_consensus::reconfiguration::is_running;
 use silt_log_client::Log;
 use silt_page_client::{PageClient, Servers};
 use silt_wire::protocol::pages::Moment;
@@ -117,6 +118,26 @@ impl History {
     ) -> Result<End> {
         let Err(error) = answer else { return answer };
         Ok(self.rows.get(&WriteOff::at(timeline.id)).await?.ok_or(error)?.end.into())
+    }
+
+    /// Like [`Self::or_written_off`], but it does not wait for acceptors that are still away, unless
+    /// a reader needs WAL that only they can have.
+    pub async fn head_or_write_off(
+        &self,
+        timeline: &Timeline,
+        head: impl Future<Output = Result<Lsn>>,
+    ) -> Result<Lsn> {
+        let runs = |member: &_| is_running(&*self.search.nodes.roster(), *member);
+        if timeline.is_ended
+            && timeline.membership.as_ref().is_some_and(|it| !it.is_quorum(runs))
+            && let Some(WriteOff { end, .. }) = self.rows.get(&WriteOff::at(timeline.id)).await?
+        {
+            let (pins, past) = (Pin::on(timeline.id), Pin::past(timeline.id, end));
+            if self.rows.page(&pins, Some(&past), 1).await?.is_empty() {
+                return Ok(end);
+            }
+        }
+        self.or_written_off(timeline, head.await).await
     }
 
     pub async fn pages(&self, timeline: &Timeline) -> Result<Pages> {

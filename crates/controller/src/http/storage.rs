@@ -112,7 +112,7 @@ async fn get_residency(State(controller): State<Shared>, on: OnTenant) -> Reply<
 }
 
 async fn upload(controller: &Shared, timeline: &Timeline) -> Result<Uploaded> {
-    let head = controller.history.head(timeline).await.map(|head| head.position);
-    let head = controller.history.or_written_off(timeline, head).await?;
+    let head = async { Ok(controller.history.head(timeline).await?.position) };
+    let head = controller.history.head_or_write_off(timeline, head).await?;
     Ok(Uploaded { lsn: controller.uploader.upload(timeline, head).await? })
 }

@@ -280,7 +280,6 @@ async fn stand_ins_that_a_hasty_rescue_accepted_take_no_first_write_when_they_re
 
 /// Each question to the lost majority takes 5 s, however fast the machine is.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the cleanup waited for acceptors that are written off")]
 async fn a_cleanup_does_not_wait_for_acceptors_that_are_written_off() {
     let cluster = super::survivors::shop().await;
     lose_two_disks(&cluster).await;
