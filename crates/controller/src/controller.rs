@@ -185,6 +185,7 @@ impl Shared {
             acceptors: acceptors.clone(),
             objects: objects.clone(),
             rollback_guard,
+            unwritten_checked_under: Default::default(),
         });
         let clocks = Arc::new(Clocks::new(rows.clone(), nodes.clone(), dialer.clone()));
         let computes = Arc::new(Computes::new(rows.clone(), nodes.clone(), shards.clone(), dialer));

@@ -7,17 +7,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::{FutureExt, TryStreamExt};
 use silt_base::{Error, Generation, Result};
 use silt_consensus::Goal;
 use silt_log_client::Log;
 use tokio::time::timeout;
 
 use super::WalSearch;
-use crate::rows::{Row, Timeline};
+use crate::rows::{Key, Row, Timeline};
 
 /// A deletion must work without object storage, so a seal waits no longer for it.
 const SEAL_PATIENCE: Duration = Duration::from_secs(1);
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// Few, so that a cluster with many idle branches takes nothing from its requests.
+const CHECKS_AT_ONCE: usize = 4;
 
 /// A row that may be believed about where the timeline's WAL is, or that it has none.
 pub struct Verified(Timeline);
@@ -54,6 +58,38 @@ impl WalSearch {
         timeline.check_membership_verified().map(|()| Verified(timeline))
     }
 
+    /// Under each new lease, checks all timelines without members while object storage answers. The
+    /// witnesses then stand for that check, so that a later outage stops none of them.
+    pub async fn keep_checking_unwritten(&self) {
+        loop {
+            tokio::time::sleep(LEASE_POLL_INTERVAL).await;
+            let lease = self.rollback_guard.witnessed_since();
+            if lease.is_none() || lease == *self.unwritten_checked_under.lock() {
+                continue;
+            }
+            let check = |timeline: Timeline| async move {
+                while timeline.membership.is_none()
+                    && let Err(error) = self.doubt_if_written(&timeline).await
+                {
+                    tracing::debug!(%error, "cannot check a branch that has had no writer");
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
+                Ok(())
+            };
+            match self.rows.scan(Key::all()).try_for_each_concurrent(CHECKS_AT_ONCE, check).await {
+                Ok(()) => *self.unwritten_checked_under.lock() = lease,
+                Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    async fn doubt_if_written(&self, timeline: &Timeline) -> Result<()> {
+        match self.first_members(timeline.reference()).await? {
+            None => Ok(()),
+            first => self.store(timeline, first, Some(Generation(0))).await,
+        }
+    }
+
     /// If an old copy of the catalog has passed for current, this puts the row in doubt.
     async fn check_unwritten(&self, timeline: &Timeline, goal: Goal) -> Result<()> {
         let written = || Err(Error::unavailable("the branch may have had a writer meanwhile"));
@@ -64,9 +100,11 @@ impl WalSearch {
                 return written();
             }
         }
-        // Witnesses that have confirmed every change since it was made would have refused the copy.
+        // Witnesses that have confirmed every change since it was made, or checked, would have
+        // refused the copy.
         let since = self.rollback_guard.witnessed_since();
-        if since.zip(timeline.created_at).is_some_and(|(since, made)| since < made) {
+        let is_checked = since == *self.unwritten_checked_under.lock();
+        if since.is_some() && (since < timeline.created_at || is_checked) {
             return Ok(());
         }
         // Earlier ones may have been given up.

@@ -15,6 +15,8 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
+use parking_lot::Mutex;
+use silt_api::Timestamp;
 use silt_base::{Context, Error, ErrorKind, Generation, Membership, Result, planted};
 use silt_consensus::old_catalog::{Finding, recover};
 use silt_consensus::quorum;
@@ -37,6 +39,8 @@ pub struct WalSearch {
     pub objects: Objects,
     pub acceptor_names: AcceptorNames,
     pub rollback_guard: CatalogRollbackGuard,
+    /// When the lease began under which all timelines without members were last checked.
+    pub unwritten_checked_under: Mutex<Option<Timestamp>>,
 }
 
 impl WalSearch {

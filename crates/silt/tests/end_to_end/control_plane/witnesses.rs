@@ -58,6 +58,13 @@ impl Shop {
         .await;
     }
 
+    async fn restart_without(&self, witnesses: &[&str]) {
+        for node in [CONTROLLER].iter().chain(witnesses) {
+            self.cluster.kill_node(node).await;
+        }
+        self.cluster.start_node(CONTROLLER).await;
+    }
+
     /// Two controllers on etcd and S3, each with a lease.
     async fn with_two_holders() -> Self {
         let builder = Cluster::builder().distributed();
@@ -303,4 +310,53 @@ async fn a_started_fork_admits_nobody_until_the_witnesses_have_answered() {
     witnesses[..2].iter().for_each(|it| cluster.resume_node(it));
     shop.write("new", 2).await;
     assert_eq!(shop.steps("new").await, "1,2");
+}
+
+#[tokio::test]
+async fn an_unstarted_branch_needs_no_object_storage_although_a_controller_has_failed() {
+    let mut shop = Shop::with_two_holders().await;
+    shop.fork("idle", "main", None).await.unwrap();
+    let log = || shop.cluster.log_of(CONTROLLER);
+    let earlier = log().len();
+    shop.cluster.kill_node("controller-2").await;
+    until("there are new ones", async || log()[earlier..].contains("appointed witnesses")).await;
+    shop.until_witnessed_by(&ACCEPTORS).await;
+    // Nothing tells when the controller has looked at the branch by itself.
+    for pause in [1, 4, 16] {
+        tokio::time::sleep(Duration::from_secs(pause)).await;
+        shop.cluster.s3().stop();
+        let head = tokio::time::timeout(Duration::from_secs(5), shop.api.lsn("shop", "idle"));
+        if let Ok(Ok(_)) = head.await {
+            shop.fork("new", "idle", None).await.unwrap();
+            return;
+        }
+        shop.cluster.s3().resume();
+    }
+    panic!("its head waits for object storage");
+}
+
+/// An open bug: see the known issues in README.md.
+#[tokio::test]
+#[should_panic(expected = "no change is confirmed")]
+async fn changes_go_on_after_a_controller_and_two_witnesses_fell_silent_together() {
+    let (shop, witnesses, _) = Shop::with_spare_acceptors().await;
+    shop.restart_without(&witnesses[..2]).await;
+    let change = shop.api.retrying_for(Duration::from_secs(3));
+    change.create_token(&Default::default()).await.expect("no change is confirmed");
+}
+
+/// An open bug: see the known issues in README.md.
+#[tokio::test]
+#[should_panic(expected = "--unconfirmed")]
+async fn a_branch_that_was_changed_just_before_they_did_can_be_read() {
+    let shop = Shop::with_witnesses().await;
+    // So the witnesses stay in office, and the change stays marked.
+    let blocked = block_folder(&shop.cluster, "catalog-editions");
+    ACCEPTORS[..2].iter().for_each(|it| shop.cluster.pause_node(it));
+    let impatient = shop.api.retrying_for(Duration::ZERO);
+    impatient.create_tenant(&CreateTenant::named("new")).await.unwrap_err();
+    shop.cluster.kill_node(CONTROLLER).await;
+    fs::remove_file(blocked).unwrap();
+    shop.restart_without(&ACCEPTORS[..2]).await;
+    impatient.branch("new", "main").await.unwrap();
 }

@@ -77,6 +77,22 @@ async fn a_restart_beside_a_dead_acceptor_needs_no_controller() {
     assert_eq!(session.number("select count(*) from steps").await, 1);
 }
 
+/// An open bug: see the known issues in README.md.
+#[tokio::test]
+#[should_panic(expected = "the commit waits")]
+async fn nor_does_a_reboot_during_which_another_acceptor_dies() {
+    let cluster = Cluster::start_embedded().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table steps (step int)").await;
+    cluster.shut_down("acceptor-1").await;
+    for node in ["controller-1", "acceptor-3"] {
+        cluster.kill_node(node).await;
+    }
+    cluster.start_node("acceptor-1").await;
+    let commit = session.execute("insert into steps values (1)");
+    tokio::time::timeout(Duration::from_secs(3), commit).await.expect("the commit waits");
+}
+
 /// There is no tenant, so no client carries a mark.
 #[tokio::test]
 async fn a_ticket_is_of_no_use_once_an_earlier_copy_has_run_without_the_catalog() {
