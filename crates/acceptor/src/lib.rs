@@ -10,6 +10,7 @@
 //! | `uptime` | the clock by which a machine that was resumed from a snapshot is noticed |
 //! | `store` | timelines' state and log, checkpoints, space; no threads and no sockets |
 //! | `engine` | the threads that drive the store, with group commit |
+//! | `held_records` | the records of new branches, while object storage is down |
 //! | `server` | connections and credentials |
 //! | `tasks` | what it does unasked: marks, recovery, reports, offload, catch-up and repair |
 //!
@@ -18,6 +19,7 @@
 mod background;
 mod disk;
 mod engine;
+mod held_records;
 mod journal;
 mod metrics;
 mod options;

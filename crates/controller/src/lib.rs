@@ -86,6 +86,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             nodes.keep_time(&node),
             nodes.keep_in_sync(),
             controller.history.search.acceptor_names.keep_current(nodes),
+            controller.history.search.keep_collecting_records(),
             controller.history.search.keep_checking_unwritten(),
             controller.rows.keep_counting_time(node.health()),
             controller.history.clocks.keep_comparing(),

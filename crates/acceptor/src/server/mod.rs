@@ -17,17 +17,18 @@ use silt_consensus::witness::CatalogMark;
 use silt_consensus::{
     Action, BATCH_BYTES, DiskWatermark, Epoch, Outcome, RUN_BYTES_MAX, Reply, TimelineState, Uptime,
 };
-use silt_wire::protocol::log::{self, Envelope, Excerpt, Greeting, Testimonies};
+use silt_wire::protocol::log::{self, Envelope, Excerpt, Greeting, HeldRecord, Testimonies};
 use silt_wire::transport::lanes::Lanes;
 use silt_wire::{Incoming, Node, Principal, Role};
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex, oneshot, watch};
+use tokio::sync::{Mutex, MutexGuard, oneshot, watch};
 use tokio::time::{timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 
 use self::limits::{Budget, Connections, weight};
 use crate::background::BackgroundTasks;
 use crate::engine::{Engine, Submitted, blocking};
+use crate::held_records::HeldRecords;
 use crate::store::{Answer, LogId, Task};
 
 /// How long a request waits for a starting acceptor.
@@ -50,6 +51,7 @@ pub struct Server {
     budget: Budget,
     /// Held while the catalog's mark is read or written.
     storing_mark: Mutex<()>,
+    records: Mutex<HeldRecords>,
     connections: Connections,
     /// For writers' connections, whose threads also write their small commits.
     lanes: Lanes,
@@ -72,6 +74,7 @@ impl Server {
         let (witness, trusted, confirmed, connections, tasks) = Default::default();
         let (node, budget) = (node.clone(), Budget::of(BULK_BYTES_MAX));
         Self {
+            records: HeldRecords::in_directory_of(&node).into(),
             node,
             witness,
             trusted,
@@ -99,6 +102,12 @@ impl Server {
     /// The third: so are candidates and controllers.
     pub fn vote_from(&self, engine: &Arc<Engine>) {
         self.confirmed.send_replace(Some(engine.clone()));
+    }
+
+    /// One call at a time has them, so that few threads wait for a disk that hangs.
+    async fn records(&self) -> Result<MutexGuard<'_, HeldRecords>> {
+        let turn = timeout(START_PATIENCE, self.records.lock()).await;
+        turn.map_err(|_| Error::busy("the disk is slow"))
     }
 
     pub fn vouch_through(&self, tasks: &Arc<BackgroundTasks>) {
@@ -281,6 +290,30 @@ impl log::Service for Calls {
         let turn = timeout(START_PATIENCE, self.server.storing_mark.lock()).await;
         let _turn = turn.map_err(|_| Error::busy("the disk is slow"))?;
         blocking(move || store.catalog_witness.show(shown)).await
+    }
+
+    async fn hold_record(
+        &self,
+        caller: &Principal,
+        record: HeldRecord,
+        object: Bytes,
+    ) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        self.server.records().await?.hold(record, object).await
+    }
+
+    async fn held_records(
+        &self,
+        caller: &Principal,
+        released: Vec<HeldRecord>,
+    ) -> Result<Vec<HeldRecord>> {
+        caller.require(&[Role::Controller])?;
+        self.server.records().await?.release_and_list(released).await
+    }
+
+    async fn read_record(&self, caller: &Principal, record: HeldRecord) -> Result<Bytes> {
+        caller.require(&[Role::Controller])?;
+        self.server.records().await?.read(record).await
     }
 
     async fn marks_of(&self, caller: &Principal, member: Member) -> Result<Vec<DiskWatermark>> {

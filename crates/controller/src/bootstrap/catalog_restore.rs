@@ -1,7 +1,7 @@
 //! Makes an old catalog the true one, once an operator has given the newest up.
 
 use futures::TryStreamExt;
-use silt_base::{Membership, Result};
+use silt_base::{Membership, Result, TenantId};
 use silt_consensus::old_catalog::{generation_floor, skip_past};
 use silt_objects::Objects;
 
@@ -19,6 +19,8 @@ pub struct CatalogRestore {
     pub rows: Rows,
     pub objects: Objects,
     pub lost: u64,
+    /// Set if the loss was accepted before, and records of this tenant have turned up since.
+    pub late_for: Option<TenantId>,
 }
 
 impl CatalogRestore {
@@ -28,8 +30,7 @@ impl CatalogRestore {
     /// [`crate::cluster::WalSearch`] has found its WAL.
     pub async fn run(&self) -> Result<()> {
         tracing::warn!(edition = self.lost, "going on with an old catalog, as told");
-        Box::pin(self.adopt_later_branches()).await?;
-        Box::pin(self.separate_twins()).await?;
+        self.adopt_all().await?;
         let floor = generation_floor(self.lost);
         let skip = self.rewrite(|transaction, mut owners: Owners| {
             for owner in &mut owners.shards {
@@ -43,13 +44,7 @@ impl CatalogRestore {
         skip.await?;
         let unverified_generation = self.rewrite(|transaction, row: Timeline| {
             if row.membership.is_some() || !row.is_ended {
-                let membership = row.membership.clone().or(Some(Membership::UNKNOWN));
-                transaction.put(&Work::FinishMove(row.reference()).now());
-                transaction.put(&Timeline {
-                    membership,
-                    unverified_generation: Some(floor),
-                    ..row
-                });
+                self.put_in_doubt(transaction, row);
             }
         });
         unverified_generation.await?;
@@ -70,6 +65,18 @@ impl CatalogRestore {
             Ok(())
         });
         finish.await
+    }
+
+    pub async fn adopt_all(&self) -> Result<()> {
+        Box::pin(self.adopt_later_branches()).await?;
+        Box::pin(self.separate_twins()).await
+    }
+
+    pub(super) fn put_in_doubt(&self, transaction: &Transaction, row: Timeline) {
+        let membership = row.membership.clone().or(Some(Membership::UNKNOWN));
+        let unverified_generation = Some(generation_floor(self.lost));
+        transaction.put(&Work::FinishMove(row.reference()).now());
+        transaction.put(&Timeline { membership, unverified_generation, ..row });
     }
 
     /// Changes each row of a table, in a transaction of its own.
@@ -93,6 +100,10 @@ impl CatalogRestore {
     }
 
     pub(super) async fn is_finished(&self, transaction: &Transaction) -> Result<bool> {
+        if self.late_for.is_some() {
+            let hold = transaction.get(&Key::<DeletionHold>::all()).await?;
+            return Ok(hold.is_none_or(|it| it.lost != self.lost));
+        }
         let last = transaction.get(&Key::<LostEdition>::all()).await?;
         Ok(last.is_some_and(|LostEdition(last)| last == self.lost))
     }

@@ -10,16 +10,20 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use silt_api::{BRANCH_NAME_LENGTH_MAX, FIRST_BRANCH, TENANT_NAME_LENGTH_MAX, Timestamp};
-use silt_base::{Error, ErrorKind, Generation, Result};
-use silt_objects::{FIRST_MEMBERS, classify, deletion_note_path, first_members_path};
+use silt_base::{Error, ErrorKind, Result};
+use silt_consensus::old_catalog::generation_floor;
+use silt_objects::{
+    FIRST_MEMBERS, classify, deletion_note_path, first_members_path, first_members_prefix,
+};
 use silt_wire::Role;
 
 use super::{CatalogRestore, deadlines};
 use crate::branches::new_branch;
 use crate::cluster::{members_object, set_owners};
 use crate::rows::{
-    AuditEntry, Branch, BranchId, BranchRecord, DeletedTenant, Key, Node, Owner, Owners, Pin, Row,
-    Safeguards, Tenant, TenantFacts, Timeline, TimelineRef, Transaction, Transfer, TransferId,
+    AuditEntry, Branch, BranchId, BranchRecord, DeletedTenant, DeletionHold, Key, Node, Owner,
+    Owners, Pin, Row, Safeguards, Tenant, TenantFacts, Timeline, TimelineRef, Transaction,
+    Transfer, TransferId,
 };
 
 const OBJECTS_AT_ONCE: usize = 32;
@@ -28,7 +32,8 @@ const NO_SERVER: &str = "nobody";
 
 impl CatalogRestore {
     pub(super) async fn adopt_later_branches(&self) -> Result<()> {
-        let paths = silt_objects::list(&self.objects, &FIRST_MEMBERS.into()).await?;
+        let folder = self.late_for.map_or(FIRST_MEMBERS.into(), first_members_prefix);
+        let paths = silt_objects::list(&self.objects, &folder).await?;
         let written = &HashSet::from_iter(paths.iter().filter_map(timeline_of));
         let staged = |it: Branch| ready(Ok(it.safeguards.is_staging.then(|| it.timeline_ref())));
         let staging: &HashSet<_> =
@@ -110,7 +115,13 @@ impl CatalogRestore {
         let record = object.and_then(|object| members_object::branch_record(&path, &object));
         let nameless = || Error::not_found("it has had a writer, but its branch was not recorded");
         match record.and_then(|record| record.ok_or_else(nameless)) {
-            Err(error) if is_staging && error.kind() == ErrorKind::NotFound => Ok(None),
+            // The catalog has its branch, or has just reclaimed it, or has named the loss before.
+            Err(error)
+                if error.kind() == ErrorKind::NotFound
+                    && (is_staging || self.late_for.is_some()) =>
+            {
+                Ok(None)
+            }
             // One object must not keep all tenants waiting.
             Err(error) if matches!(error.kind(), ErrorKind::Damaged | ErrorKind::NotFound) => {
                 self.report_loss(path.as_ref(), &error).await?;
@@ -156,15 +167,19 @@ impl CatalogRestore {
         AuditEntry::new(None, "branch.recover", &branch.name).of(&tenant).record(transaction);
         eras.inspect(|row| transaction.put(row));
         pin.or(timeline.pin()).inspect(|row| transaction.put(row));
-        transaction.put(&Branch { change: None, ..branch });
         let (membership, announcement) = (None, None);
-        transaction.put(&Timeline {
-            tenant,
-            membership,
-            announcement,
-            is_ended: false,
-            ..timeline
-        });
+        let timeline = Timeline { tenant, membership, announcement, is_ended: false, ..timeline };
+        transaction.put(&timeline);
+        // The steps that do this to all rows are over.
+        if self.late_for.is_some()
+            && let Some(hold) = transaction.get(&Key::<DeletionHold>::all()).await?
+        {
+            let newest_timeline = hold.newest_timeline.max(timeline.created_at);
+            transaction.put(&DeletionHold { newest_timeline, ..hold });
+            self.put_in_doubt(transaction, timeline);
+            (branch.expires_at, branch.time_to_live) = (None, None);
+        }
+        transaction.put(&Branch { change: None, ..branch });
         Ok(Some(path))
     }
 
@@ -176,7 +191,8 @@ impl CatalogRestore {
             false if parent.is_ended => Pin::on(parent.id),
             false => return Ok(true),
         };
-        Ok(self.rows.first(&needed_pin).await?.is_some())
+        let Some(pin) = self.rows.first(&needed_pin).await? else { return Ok(false) };
+        Ok(transaction.get(&pin.key()).await?.is_some())
     }
 
     async fn find_or_adopt(
@@ -200,7 +216,8 @@ impl CatalogRestore {
         let nodes = self.rows.all(Key::<Node>::all()).await?;
         let servers = nodes.iter().filter(|it| it.role == Role::PageServer).map(|it| it.name);
         let servers = servers.cycle().chain(std::iter::repeat(NO_SERVER.parse()?));
-        let owner = |node| Owner { node, generation: Generation(0), since: Timestamp::now() };
+        let generation = generation_floor(self.lost);
+        let owner = |node| Owner { node, generation, since: Timestamp::now() };
         let shards = Vec::from_iter(servers.take(tenant.facts.shard_count.into()).map(owner));
         set_owners(transaction, None, Some(&Owners { tenant: id, shards }));
         // Or the lease of its import would expire, and take the image.

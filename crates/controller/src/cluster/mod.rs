@@ -9,6 +9,7 @@ mod clocks;
 mod diagnosis;
 mod drain;
 mod enrolment;
+mod held_records;
 mod host_names;
 pub mod hosts;
 mod known;

@@ -86,7 +86,8 @@ impl WalSearch {
         let Some(members) = &timeline.membership else { return Ok(()) };
         let record = Box::pin(BranchRecord::read(&self.rows, timeline, branch)).await?;
         let path = first_members_path(timeline.tenant.id, timeline.id);
-        self.create(&path, members_object::encode(&path, members, record.as_ref())).await.map(drop)
+        self.put_or_hand_over(timeline, members_object::encode(&path, members, record.as_ref()))
+            .await
     }
 
     /// The membership that ends the change `joint`: `proposed`, unless another got its generation first.

@@ -63,7 +63,7 @@ async fn lose_catalog(fixture: &Fixture) -> (Vec<silt_catalog::Entry>, CatalogRe
     fixture.restore(&backup).await;
     let (rows, lost) = (fixture.controller.rows.clone(), lost_edition(fixture).await);
     let objects = fixture.controller.history.search.objects.clone();
-    (backup, CatalogRestore { rows, objects, lost })
+    (backup, CatalogRestore { late_for: None, rows, objects, lost })
 }
 
 #[tokio::test]

@@ -61,6 +61,15 @@ pub struct Testimonies {
     pub next: Option<(TenantId, TimelineId)>,
 }
 
+/// Names a timeline's object of first members, which an acceptor holds until object storage has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldRecord {
+    pub tenant: TenantId,
+    pub timeline: TimelineId,
+    /// The last edition that its catalog had given up, or zero.
+    pub lost_edition: u64,
+}
+
 crate::service! {
     Protocol { role: Role::Acceptor, number: 0 };
 
@@ -115,4 +124,13 @@ crate::service! {
 
     /// From a peer that nobody else can tell if it belongs: whether this disk has a mark of `member`.
     fn knows_disk(member: Member) -> bool;
+
+    /// From a controller whose put of `object` has failed, or is slow: stores it durably.
+    fn hold_record(record: HeldRecord, object: Bytes) -> ();
+
+    /// From a controller: deletes the records that are `released`, and lists others.
+    fn held_records(released: Vec<HeldRecord>) -> Vec<HeldRecord>;
+
+    /// From a controller.
+    fn read_record(record: HeldRecord) -> Bytes;
 }

@@ -31,7 +31,6 @@ use self::raising::Raised;
 use super::edition_copies::{EditionCopies, Listing};
 use super::shared_raises::{Need, SharedRaises};
 use super::{CatalogRestore, Witnesses};
-use crate::metrics::METRICS;
 use crate::rows::{Decision, Edition, Key, Raise, Rows, Unconfirmed};
 
 /// Less than it takes to restore a catalog.
@@ -153,7 +152,8 @@ impl CatalogRollbackGuard {
             Err(error) if error.kind() == ErrorKind::Damaged && self.lost == Some(seen.edition) => {
                 seen.last_raise = None;
                 let (rows, objects) = (self.rows.clone(), self.copies.objects.clone());
-                CatalogRestore { rows, objects, lost: seen.edition }.run().await.map(|()| true)
+                let restore = CatalogRestore { rows, objects, lost: seen.edition, late_for: None };
+                restore.run().await.map(|()| true)
             }
             verdict => verdict.map(|()| false),
         }

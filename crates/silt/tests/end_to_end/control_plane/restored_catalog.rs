@@ -315,11 +315,8 @@ async fn what_was_deleted_since_the_backup_takes_no_name_from_what_was_undeleted
         for verb in ["protect", "unprotect", "delete"] {
             cluster.silt(&format!("branch {verb} shop/work")).await;
         }
-        let id = async |list| cluster.json(list).await[0]["id"].as_str().unwrap().to_owned();
-        first.get_or_insert((
-            id("tenant list --deleted").await,
-            id("branch list shop --deleted").await,
-        ));
+        let ids = [api.deleted_tenants("").await, api.deleted_branches("shop").await];
+        first.get_or_insert(ids.map(|deleted| deleted.unwrap()[0].id.clone()));
     }
     let until_noted = async |count| {
         let notes = cluster.dir().join("objects/later-members");
@@ -327,7 +324,7 @@ async fn what_was_deleted_since_the_backup_takes_no_name_from_what_was_undeleted
         until("object storage knows what is deleted", is_so).await;
     };
     until_noted(4).await;
-    let (tenant, branch) = first.unwrap();
+    let [tenant, branch] = first.unwrap();
     cluster.silt(&format!("tenant undelete later --id {tenant}")).await;
     cluster.silt(&format!("branch undelete shop/work --id {branch}")).await;
     until_noted(2).await;
@@ -338,24 +335,52 @@ async fn what_was_deleted_since_the_backup_takes_no_name_from_what_was_undeleted
     shop.fork("check", "work", None).await.unwrap();
     assert_eq!(shop.steps("check").await, "1,2");
 
-    let deleted = cluster.json("tenant list --deleted").await;
+    let deleted = api.deleted_tenants("").await.unwrap();
     cluster.silt("tenant delete later").await;
-    cluster
-        .silt(&format!("tenant undelete later --id {}", deleted[0]["id"].as_str().unwrap()))
-        .await;
+    cluster.silt(&format!("tenant undelete later --id {}", deleted[0].id)).await;
     api.lsn("later", "main").await.unwrap();
     assert_eq!(super::steps(&Session::connect(&cluster.url("later/main").await).await).await, "3");
+}
+
+#[tokio::test]
+async fn branches_that_were_first_written_in_an_outage_of_object_storage_keep_their_commits() {
+    let shop = Shop::with_backup().await;
+    let (cluster, api) = (&shop.cluster, &shop.api);
+    shop.until_witnessed_by(&FIRST).await;
+    let blocked = super::backups::block_folder(cluster, "first-members");
+    shop.fork("later", "main", None).await.unwrap();
+    shop.write("later", 2).await;
+    cluster.create_tenant("other").await.execute("create table steps as select 4 as step").await;
+    let held = |node| silt_testkit::files_under(&cluster.dir_of(node).join("held-records")).len();
+    until("acceptors hold the records", async || FIRST.map(held) == [2; 3]).await;
+    cluster.silt("down").await;
+    fs::remove_file(&blocked).unwrap();
+    fs::rename(cluster.dir().join("first-members"), blocked).unwrap();
+
+    shop.restore_catalog(true, &FIRST).await;
+    until("they are released", async || FIRST.map(held) == [0; 3]).await;
+    for (tenant, branch, expected) in [("shop", "later", "1,2,5"), ("other", "main", "4,5")] {
+        api.lsn(tenant, branch).await.unwrap();
+        let session = cluster.connect(&format!("{tenant}/{branch}")).await;
+        session.execute("insert into steps values (5)").await;
+        assert_eq!(super::steps(&session).await, expected);
+        api.upload(tenant, branch).await.unwrap();
+        assert_eq!(api.scrub(tenant).await.unwrap().problems, [""; 0]);
+    }
 }
 
 /// An open bug: see the known issues in README.md.
 #[tokio::test]
 #[should_panic(expected = "its commits are out of reach")]
-async fn so_does_a_branch_whose_first_writer_object_storage_has_missed() {
+async fn so_does_a_branch_whose_controller_died_as_it_was_first_written() {
     let shop = Shop::with_backup().await;
     shop.fork("later", "main", None).await.unwrap();
     shop.write("later", 2).await;
     shop.cluster.kill_node(CONTROLLER).await;
     fs::remove_dir_all(shop.cluster.dir().join("objects/first-members")).unwrap();
+    for acceptor in FIRST {
+        fs::remove_dir_all(shop.cluster.dir_of(acceptor).join("held-records")).ok();
+    }
     shop.restore_catalog(true, &FIRST).await;
     shop.api.branch("shop", "later").await.expect("its commits are out of reach");
 }
