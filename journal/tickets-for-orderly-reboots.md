@@ -41,3 +41,4 @@ meet only C and the catalog. Nothing that those three hold differs from an hones
 | one peer and all controllers | either of them, with no operator. Chosen |
 
 A peer that was dead before the stop is no witness, so then both cases go on.
+`nor_does_a_reboot_during_which_another_acceptor_dies` shows the wait, and is expected to fail.

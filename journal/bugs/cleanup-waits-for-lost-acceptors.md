@@ -1,6 +1,4 @@
-# A cleanup waits for acceptors that a rescue has written off
-
-**Open.** It costs only time.
+# A cleanup waited for acceptors that a rescue had written off
 
 **Seen.** The check of the promises broke "service returns" (seed 3832663425, three disasters, a load average of 230 on 32 cores).
 After the power cut, the examination of 21 branches took 64 s and more, and two missed its 120 s. Both had started and committed
@@ -13,7 +11,9 @@ average of 40, examinations after the power cut ended in steps, at about 14, 25,
 Starvation added to it. In another run at a load average of 216, the nodes' threads waited 52 s for each second that they ran,
 and an examination took 120 s before any rescue. Both of these runs kept all promises.
 
-**Not tried.** Reading the write-off first. Acceptors that return may know a later end, and the head decides whether all history may go,
-so that needs more testing than there was time for. The check is unchanged.
+**Fix.** Both go by the write-off at once if most of those acceptors are still away, and no pin lies beyond its end. Otherwise they ask as before:
+acceptors that return may know a later end, and the head decides whether all history may go.
 
-**Test.** `a_cleanup_does_not_wait_for_acceptors_that_are_written_off`, expected to fail.
+**Cost.** Two reads of the catalog for such a timeline.
+
+**Test.** `a_cleanup_does_not_wait_for_acceptors_that_are_written_off`

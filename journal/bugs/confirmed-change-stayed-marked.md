@@ -13,3 +13,7 @@ A window of a few round trips remains, in which those three failures leave a bra
 |---|---|
 | Clear the mark before answering | one more commit on every fork's path |
 | Read the marks before the raise, as a raise without a lease does | one more round trip on that path, and the window remains |
+
+**No fix closes the window.** Clearing the mark before the answer would only move it: the three can also fail between the commit and the witnesses' reply.
+Nobody who is left then knows whether an old catalog could undo the change unnoticed, and the state before it is gone. So the read waits, unless the caller takes that risk.
+`a_branch_that_was_changed_just_before_they_did_can_be_read` is expected to fail.

@@ -1,7 +1,5 @@
 # A timeline that only an old catalog remembered stopped all new forks
 
-**Open** if the timeline has a name or a pin in the backup.
-
 **Seen** by the promise check. A fork was reclaimed after a backup of the catalog, then all three acceptors' disks were replaced, and then
 the backup was accepted. No new fork of any tenant got a first writer: "are on new disks". Branches that had been written worked.
 
@@ -25,11 +23,12 @@ the timeline or the descendant that it goes through), and the two reads (an end 
 **Tried, and undone.** A row said whether its `first-members/` object was due. If that was missing, and the timeline had no other object, the search for its
 WAL dropped its seats on replaced disks. That cured the case above. But it shows only that the timeline is gone, not that the present disks are real. If every written
 timeline in the backup had been purged, no seat was left: stand-ins took a first commit, which went with them when the volumes came back. Without the change that start is refused:
-`an_old_catalog_takes_no_commit_on_stand_ins_though_all_that_it_placed_is_reclaimed`. To drop a seat only once other WAL has been found on the node's present disk
-might be safe; that was not built. A catalog that never had a seat on the earlier disks lacks this guard anyway, and has only [the check of mount points](stand-ins-in-turn.md).
+`an_old_catalog_takes_no_commit_on_stand_ins_though_all_that_it_placed_is_reclaimed`.
+A catalog that never had a seat on the earlier disks lacks this guard anyway, and has only [the check of mount points](stand-ins-in-turn.md).
 
-**Left.** A branch that was deleted only after the backup looks like one whose commits are on volumes that are not mounted yet. Its tombstones
-went with the disks. A reclaim deletes `first-members/`, but earlier releases never put that, so its absence alone proves nothing. A lasting record of each
-reclaim in object storage could tell the two apart; that was not tried.
-`a_branch_that_only_an_old_catalog_remembers_keeps_no_fork_from_starting` is expected to fail, and
-`forks_start_once_a_branch_that_only_an_old_catalog_remembers_is_rescued` tests the way out.
+**A branch that was purged after the backup** looks like one whose commits are on volumes that are not mounted yet. But if its row says that its `first-members/` object was stored, and that is gone,
+it was reclaimed. Such a timeline now casts no doubt on a disk on which the WAL of another has been found. It keeps its seats, and nothing is deleted on that evidence.
+A lasting record of each reclaim would prove no more, and leave an object for every run. The cost is one get for each such timeline when a doubtful disk is checked.
+
+The wait stays where no other WAL is on the present disks, since they may be stand-ins, and where the backup does not show that the object was stored. A rescue ends it.
+Tests: `a_branch_that_only_an_old_catalog_remembers_keeps_no_fork_from_starting`, `forks_start_once_a_branch_that_only_an_old_catalog_remembers_is_rescued`.

@@ -18,6 +18,14 @@ Warming each shard as it moves would save the 1 s and the 1.5 s. But only the fa
 
 Test: `a_fork_of_the_past_gets_past_a_new_owner_that_waits_for_object_storage`.
 
-**The second cause is open.** A branch without members counts as unwritten if object storage has no first members for it, or if the same witnesses have confirmed every
+**The second cause.** A branch without members counts as unwritten if object storage has no first members for it, or if the same witnesses have confirmed every
 change since it was made. A lost controller has the witnesses appointed anew, so each older branch needs that read again.
-It keeps an old catalog from dropping commits. To spare it, one appointment would have to vouch for the one before.
+It keeps an old catalog from dropping commits.
+
+Under each new lease, a controller now makes those reads in the background, four at a time. From then on the witnesses stand for them.
+The cost is a scan of the timelines, and a get for each that has no members. An outage that begins before that has ended still stops such branches.
+
+To have one appointment vouch for the one before would cost less. But it needs a stored record of how that ended, which an old copy would have too, and so does not help a controller that has restarted.
+One listing in place of the gets may be cut short in a bucket with versioning.
+
+Test: `an_unstarted_branch_needs_no_object_storage_although_a_controller_has_failed`.

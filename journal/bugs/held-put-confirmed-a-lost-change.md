@@ -13,8 +13,23 @@ Earlier releases shorten that list, so this holds from cluster version 5 on.
 
 **Cost.** While there are no witnesses, each change waits for one more listing and two reads of the catalog. With them, a raise carries up to 16 entries instead of one or two.
 
-**Left.** A change and its raise are two transactions. A controller that pauses between them has no raise to miss, unless the copy also lacks its previous one.
-The fix to try is a row for each start, which every commit of that controller writes and its raise reads. It was not built.
+**Tests.** `a_put_that_is_held_up_through_a_restore_confirms_nothing`, in the simulation and in the controller. The planted bug is `own-raises-settle`.
+
+## A pause before the raise
+
+**Problem.** A change and its raise are two transactions. A controller that paused between them had no raise to miss, and confirmed the change on the restored catalog.
+
+**Fix.** Each commit leaves a row, its *trace*. The next raise reads those rows in its own transaction, and the controller stops if one is missing. Later commits delete them. Earlier releases pass over the table.
+
+| Weighed on paper | Why not |
+|---|---|
+| One row for each start, with a count | commits land in any order, and the first after the restore would hide the loss |
+| That row, compared by each commit | all of a controller's commits would conflict |
+| etcd's revision | other controllers' commits take a restored etcd past it |
+
+**Cost.** One more put and one more deletion within each commit to the catalog. The raise guesses the rows, so it waits no longer unless it covers over 100 commits.
+
+**Left.** A request that only *read* another controller's change, as a repeat does, has no trace. Its raise would have to compare the rows that it read, which later changes may rightly have replaced; that was not built.
 A pause through 16 starts of other controllers goes unseen too.
 
-**Tests.** `a_put_that_is_held_up_through_a_restore_confirms_nothing`, in the simulation and in the controller. The planted bug is `own-raises-settle`.
+**Tests.** `a_restore_between_a_change_and_its_raise_confirms_nothing`. `a_restore_between_a_repeat_and_its_raise_confirms_nothing` is expected to fail.

@@ -11,7 +11,19 @@ Silt 0.2 passes over those bytes, and deletes the object with the timeline, so t
 
 **Cost.** Five reads of the catalog, side by side, before that put. Accepting a loss lists those objects. A branch that was deleted but not yet reclaimed comes back too, and takes no writes.
 
-**Left.** A branch whose put has not landed, as in an outage of object storage, is not adopted, and nor are its forks. Its acceptors have the WAL, but not its parent's id; storing the record on them is the fix to try.
-Forks and imports of files that never had a writer are not adopted either.
-
 **Test.** `branches_and_tenants_that_were_made_after_the_backup_keep_their_commits`
+
+## In an outage of object storage
+
+**Problem.** A branch takes commits although its put has failed, and only its next wake or upload tried again. Its acceptors had the WAL, but not its parent's id.
+
+**Fix.** If the put fails, or takes 250 ms, the controller gives the object to the timeline's acceptors. The leader asks each acceptor for such objects every 2 s, puts them, and releases them.
+No acceptor runs when a loss is accepted, so an object from a lost catalog is adopted when it turns up, for as long as deletions are held.
+
+**Cost.** In an outage, each first writer makes three acceptors write a file. No request waits for that.
+
+**Left.** The catalog may be lost within those 250 ms, or the controller may die in them and the catalog be lost before the branch's next wake, upload or snapshot.
+To close that, every first login would have to wait for a put, or for a file on two acceptors; that was not built.
+A copy over SQL that ends in an outage comes back only as the branch that it was loaded in. Forks and imports of files that never had a writer are not adopted.
+
+**Tests.** `branches_that_were_first_written_in_an_outage_of_object_storage_keep_their_commits`. `so_does_a_branch_whose_controller_died_as_it_was_first_written` is expected to fail.

@@ -25,9 +25,11 @@ While object storage does not change, the catalogs from before and after both pa
 outage, which is worse for one that has leaked, or its holder sees it stop. To refuse a token as `unavailable` would only rename that, and have clients
 retry with it; a gateway cannot even tell an old password from a wrong one. Neither was built.
 
-This does not show that no fix is possible, only that none is while puts to object storage are the only evidence. A full store still takes deletions, so
-deleting an object that was put ahead could mark a raise. In any outage of the store, a majority of acceptors could keep the edition. Both change what a
-controller checks at its start, and a revocation would still have to take effect when that evidence cannot be left. Neither was tried.
+[Witnesses](../catalog-witnesses.md) have since narrowed this to outages in which a controller has no lease, or they are silent too.
+
+**A deletion as evidence** was weighed, and not built. A full store still takes deletions, so each raise could put a spare object, and a revocation that cannot be confirmed could delete it.
+But a missing object names no raise. The true catalog must pass although it is missing, so it must record the deletion first, and then so does every later copy: one object marks one change.
+A stock of them runs out, cannot be refilled in a full store, and is of no use in one that is down. The revocation must act then too, so the fault would only be rarer.
 
 Sizes, and actions such as a stop or an upload, also still succeed on an unconfirmed branch. An operator needs them to make room in a full store,
 so making them wait was not tried: `a_copy_that_lacks_a_fork_which_a_stop_has_shown_is_refused`.

@@ -21,3 +21,6 @@ A planted bug showed that the check for being listed looked needless: a dead pre
 A controller's restart or death ends the appointment, so changes wait for S3 for a second or two, or for as long as fewer than three acceptors are well.
 
 **Left then.** [A put that was held up through a restore](held-put-confirmed-a-lost-change.md).
+
+**The wait has no fix.** The holder and two witnesses can confirm a change that nobody else has heard of, as they must while object storage is down. When all three are silent, the others see the same
+whether or not the catalog has since gone back. `changes_go_on_after_a_controller_and_two_witnesses_fell_silent_together` is expected to fail.
