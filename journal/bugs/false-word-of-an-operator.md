@@ -18,9 +18,13 @@ other commits from there, no one history holds them all.
 **No fix stops that writer.** Its side sees just what it would if the controllers and the third acceptor were down, and there it must go on committing, for any length of time.
 A lease from the controller would stop it, but commits must not wait for a controller. The rescue's side sees just what it would if those machines were destroyed.
 
-## What is left to try
+## Keeping the commits apart
 
-Neither argument shows that the commits must be *thrown away*. They are on the disks that were away. When those return, [they are fenced](rescue-forgets-silent-members.md) or
-follow the new writer, and no branch gets what only they have. It could become a branch of its own, as a tail that a rescue cannot check does, for as long as the pages at its start are kept.
-After a rescue that looks feasible, since the old timeline's WAL is untouched. After a vouch, B would have to save its WAL before it adopts the new history. Neither was built.
-The branch itself would still lack the commits.
+Neither argument shows that the commits must be *thrown away*. They are on the disks that were away.
+
+**After a rescue they are now kept.** The task that [fences those acceptors](rescue-forgets-silent-members.md) seals the old timeline once a majority is back.
+If that ends later than what the rescue kept, a fork there becomes the branch `late-TIMELINE`. The rescued branch still lacks the commits.
+They must return before they are replaced or removed, within the history window, and while the branch is on the timeline that the rescue gave it.
+The cost is a branch that somebody has to delete. Test: `commits_on_acceptors_that_return_after_a_rescue_get_a_branch_of_their_own`.
+
+**After a vouch they are not.** The timeline goes on at the same LSNs, so B would have to save its WAL before it adopts the new history. That was not built.

@@ -10,4 +10,4 @@ been a quorum for a writer on a host that was also named falsely.
 **Test.** `members_that_a_rescue_could_not_reach_are_fenced_when_they_return`.
 
 **Cost.** A poll each minute for every such timeline, until its acceptors return or are removed. So the fence can be a minute late.
-What only they have is not added to the branch, which has gone on without it.
+What only they have gets [a branch of its own](false-word-of-an-operator.md#keeping-the-commits-apart).

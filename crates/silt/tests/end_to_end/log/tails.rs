@@ -143,6 +143,34 @@ async fn restore_a_catalog_from_before(rescue: impl AsyncFnOnce(&Cluster)) {
     assert_eq!(notes(&cluster, "fork").await, ["old", "late", "new"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn commits_on_acceptors_that_return_after_a_rescue_get_a_branch_of_their_own() {
+    const AWAY: [&str; 2] = ["acceptor-1", "acceptor-2"];
+    let cluster = shop().await;
+    cluster.kill_node(SURVIVOR).await;
+    write(&cluster, "main", "late").await;
+    for node in SERVERS.into_iter().chain(AWAY) {
+        cluster.kill_node(node).await;
+    }
+    for node in SERVERS.into_iter().chain([SURVIVOR]) {
+        cluster.start_node(node).await;
+    }
+    for node in AWAY {
+        until_state_is(&cluster, node, NodeState::Down).await;
+    }
+    cluster.silt("rescue shop/main --accept-loss --switched-off acceptor-1,acceptor-2").await;
+
+    for node in AWAY {
+        cluster.start_node(node).await;
+    }
+    let api = cluster.api().await;
+    let late = async || api.all_branches("shop", "late-").await.ok()?.pop();
+    let late = silt_testkit::eventually("they have a branch", late).await;
+    write(&cluster, "main", "new").await;
+    assert_all_is_kept(&cluster, &late.name).await;
+    assert_eq!(notes(&cluster, "main").await, ["old", "new"]);
+}
+
 /// Fails with `SILT_PLANTED_BUG=forks-need-no-proof`, as does the next.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rescue_keeps_a_fork_in_a_tail_whose_writer_is_forgotten() {
