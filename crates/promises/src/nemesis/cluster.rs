@@ -189,7 +189,7 @@ fn configure(nodes: &mut [Node], target: &Target, layout: Layout) {
                 "--name {name} --data-dir {dir} --initial-cluster {peers} \
                  --listen-peer-urls http://{peer} --initial-advertise-peer-urls http://{peer} \
                  --listen-client-urls http://{public} --advertise-client-urls http://{public} \
-                 --auto-compaction-retention 1m --experimental-initial-corrupt-check"
+                 --auto-compaction-retention 1m --experimental-initial-corrupt-check --logger zap"
             ),
             role => format!(
                 "serve {} --name {name} --dir {dir} --listen {peer} --controllers {controllers} \
