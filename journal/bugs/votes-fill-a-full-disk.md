@@ -14,3 +14,6 @@ and the ballast gets free room before new segments do. Refusing only once the sp
 `votes_for_new_timelines_leave_a_full_disk_room_for_a_checkpoint`.
 
 **Cost.** A full disk refuses votes sooner. One that is stuck already has no reserve, and needs room for one segment.
+
+That stays **open**: a start must write an entry, and `a_full_disk_that_has_no_reserve_left_still_starts` is expected to fail. A checkpoint before that entry would release any segment that holds only votes.
+It was not built, since a kill between the two would keep the stamps of a batch whose sync never ended, and a time could then be answered wrongly.

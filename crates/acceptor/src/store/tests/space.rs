@@ -327,3 +327,16 @@ fn a_file_system_that_is_full_of_one_tail_takes_a_copy_of_another() {
     bench.perform(other, Task::Request(Request { from_writer: false, ..append })).unwrap();
     assert_eq!(bench.status(other).end, START + 3000, "it takes no copy");
 }
+
+/// A known issue: see the README. Offloads that free no segment stand in for an earlier release's votes.
+#[test]
+#[should_panic(expected = "it cannot start")]
+fn a_full_disk_that_has_no_reserve_left_still_starts() {
+    let (mut bench, id) = (full_of_votes(), log_id(0));
+    let commit = bench.request(Action::Commit { term: Term(1), position: bench.status(id).end });
+    bench.perform(id, Task::Request(commit)).unwrap();
+    assert!((1..1000).any(|step| bench.perform(id, Task::Offload(START + step)).is_err()));
+    let (disk, later) = bench.kill();
+    let refusal = Bench::open(disk, later).err().map(|error| error.kind());
+    assert_ne!(refusal, Some(ErrorKind::Busy), "it cannot start");
+}
