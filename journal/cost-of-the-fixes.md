@@ -16,3 +16,12 @@ In 0.2's second turn the machine waited 177 s for its host's processors, and in 
 
 The median run now waits 150 to 155 ms for quorum rounds, since [its fork is no longer disposable](bugs/forks-of-runs-did-not-fail-over.md).
 That is enough to explain the rise, but no fix was timed by itself. The other fixes' entries give their costs as counts of requests.
+
+## With the fixes of cluster version 5
+
+| Commit | Excess, median / p99 in ms |
+|---|---|
+| `59b2372` | 156 / 518; 75 / 1,056; 136 / 608 |
+| `9219444` | 292 / 1,033; 307 / 1,058; 391 / 1,510, in a turn whose machine was starved |
+
+No run failed. The goal for a primary's commit p99, with runs over without, was missed in all three turns, and met by 0.2.

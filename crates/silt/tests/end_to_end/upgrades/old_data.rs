@@ -37,6 +37,7 @@ releases!(
     from_version_2: "version-2",
     from_version_3: "version-3",
     from_version_4: "version-4",
+    from_version_5: "version-5",
 );
 
 #[test]
