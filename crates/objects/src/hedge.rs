@@ -4,11 +4,13 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::{Either, select};
+use futures::stream::FuturesUnordered;
 use silt_base::Result;
 use silt_base::waits::{self, Wait};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// A request is slow once it has taken this many times the mean, and at least [`DELAY_MIN`].
 const SLOW_FACTOR: u32 = 3;
@@ -17,6 +19,9 @@ const DELAY_MIN: Duration = Duration::from_millis(60);
 const SMOOTHING: u64 = 16;
 /// Bounds the load that hedging adds to a store that is slow because it is overloaded.
 const HEDGES_AT_ONCE: usize = 8;
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+/// Each copy that a hung directory holds blocks a thread, so a day's pauses must be few.
+const PAUSE_GROWTH: u32 = 4;
 
 /// Hedges one kind of idempotent request, and learns how long that kind takes.
 pub struct Hedge {
@@ -58,6 +63,25 @@ impl Hedge {
         self.mean_micros.store((mean * (SMOOTHING - 1) + micros) / SMOOTHING, Relaxed);
         Ok(answer)
     }
+
+    /// For a request that all others wait behind. It is sent again after ever longer pauses, until
+    /// a copy is answered.
+    pub async fn insist<T, Reply: Future<Output = Result<T>>>(
+        &self,
+        request: impl Fn() -> Reply,
+    ) -> Result<T> {
+        let later_copies = async {
+            let (mut copies, mut pause) = (FuturesUnordered::new(), FIRST_PAUSE);
+            loop {
+                copies.push(request());
+                if let Ok(Some(answer)) = timeout(pause, copies.next()).await {
+                    return answer;
+                }
+                pause *= PAUSE_GROWTH;
+            }
+        };
+        self.race(request(), later_copies).await
+    }
 }
 
 #[cfg(test)]
@@ -82,5 +106,15 @@ mod tests {
             hedge.race(after(500, Ok(1)), after(500, Ok(2))).await.unwrap();
         }
         assert_eq!(hedge.race(after(500, Ok(1)), after(0, Ok(2))).await, Ok(1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_is_answered_although_several_copies_are_lost() {
+        let sent = AtomicU64::new(0);
+        let request = || async {
+            if sent.fetch_add(1, Relaxed) < 3 { std::future::pending().await } else { Ok(()) }
+        };
+        let answer = timeout(Duration::from_secs(10), Hedge::default().insist(request)).await;
+        assert_eq!((answer, sent.into_inner()), (Ok(Ok(())), 4));
     }
 }

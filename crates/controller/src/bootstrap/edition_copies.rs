@@ -53,7 +53,7 @@ impl EditionCopies {
         let name = newest_first::name(&[edition], format_args!("{edition}-{start}-{attempt}"));
         let path = Path::from(FOLDER).join(name);
         let put = || async { self.objects.put(&path, "".into()).await.map_err(classify) };
-        self.puts.race(put(), put()).await?;
+        self.puts.insist(put).await?;
         // Puts overlap, and may end in any order.
         let mut own = self.own.lock();
         let place = own.partition_point(|older| *older > path);
@@ -66,7 +66,7 @@ impl EditionCopies {
     pub async fn list(&self) -> Result<Listing> {
         let folder = FOLDER.into();
         let list = || newest_first::newest(&self.objects, &folder, LISTED);
-        let paths = self.listings.race(list(), list()).await?;
+        let paths = self.listings.insist(list).await?;
         let labels = || paths.iter().map(newest_first::label);
         let editions = labels().filter_map(|label| label.split('-').next()?.parse().ok());
         let mut latest = editions.max().unwrap_or(0);
