@@ -3,11 +3,14 @@
 //! No request can be tied to another there, so the mark is read anew after each answer that
 //! somebody may act on: a put, a listing or "not found". It is read before a series of deletions.
 //! After the mark, a put also looks for its object, in case the put alone went to another server.
+//! An endpoint that has once shown no mark, or another, must then show the right one many times.
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
 use object_store::aws::AmazonS3;
@@ -26,6 +29,8 @@ use crate::{Objects, failure, newest_first, unsupported};
 
 /// How often a put is sent while its object is not found afterwards.
 const PUTS_MAX: usize = 3;
+/// An endpoint that sends half of its requests elsewhere passes so many once in four billion tries.
+const MARKS_AFTER_A_REFUSAL: usize = 32;
 
 type Listing = BoxStream<'static, Result<ObjectMeta>>;
 
@@ -37,11 +42,13 @@ pub(crate) struct Bucket {
     guard: Guard,
     /// Set once a put was admitted. Until then none is sent, to spare another cluster's store.
     was_admitted: Arc<OnceCell<()>>,
+    /// How often the endpoint has led elsewhere since it was last tried out.
+    strays: Arc<AtomicU64>,
 }
 
 impl Bucket {
     pub fn new(objects: Objects, guard: Guard) -> Self {
-        Self { objects, limited: None, guard, was_admitted: Arc::default() }
+        Self { objects, limited: None, guard, was_admitted: Arc::default(), strays: Arc::default() }
     }
 
     pub fn in_s3(client: AmazonS3, root: Path, guard: Guard) -> Self {
@@ -54,7 +61,21 @@ impl Bucket {
     }
 
     async fn admit(self, access: Access) -> Result<()> {
-        self.guard.admit(read_mark(&self.objects).await?.as_deref(), access)
+        self.check_mark(access).await?;
+        let strays = self.strays.load(Relaxed);
+        if strays > 0 {
+            try_join_all((0..MARKS_AFTER_A_REFUSAL).map(|_| self.check_mark(access))).await?;
+            self.strays.compare_exchange(strays, 0, Relaxed, Relaxed).ok();
+        }
+        Ok(())
+    }
+
+    async fn check_mark(&self, access: Access) -> Result<()> {
+        let mark = read_mark(&self.objects).await?;
+        if self.guard.admit(mark.as_deref(), Access::Read).is_err() {
+            self.strays.fetch_add(1, Relaxed);
+        }
+        self.guard.admit(mark.as_deref(), access)
     }
 
     /// Whether `path` has the bytes that were put.

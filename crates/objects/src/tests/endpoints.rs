@@ -192,6 +192,19 @@ async fn a_put_that_meets_its_own_first_attempt_succeeds() {
     assert_eq!(put(&objects, PutMode::Create).await, Ok(()));
 }
 
+#[tokio::test]
+async fn an_endpoint_that_was_seen_to_lead_elsewhere_is_not_believed_while_it_alternates() {
+    let (endpoint, objects) = Endpoint::new(&[Other, Other]).await;
+    assert_eq!(put(&objects, PutMode::Overwrite).await, Err(ErrorKind::Unavailable));
+    let alternate = || *endpoint.routes.lock().unwrap() = [Other, Own].repeat(50).into();
+    alternate();
+    assert_eq!(put(&objects, PutMode::Overwrite).await, Err(ErrorKind::Unavailable));
+    alternate();
+    assert!(names(&objects, "a").await.is_err());
+    endpoint.routes.lock().unwrap().clear();
+    assert_eq!(put(&objects, PutMode::Overwrite).await, Ok(()));
+}
+
 /// An open bug: see the README's known issues.
 #[tokio::test]
 #[should_panic(expected = "a confirmed put is lost")]
