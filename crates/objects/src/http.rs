@@ -4,10 +4,15 @@
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
 };
 use quick_xml::Reader;
 use quick_xml::events::Event;
 use silt_base::waits::{self, On};
+
+pub(crate) fn connector() -> impl HttpConnector {
+    Connector(crate::timeouts::Connector(ReqwestConnector::default()))
+}
 
 /// Wraps the clients of another connector.
 #[derive(Debug)]

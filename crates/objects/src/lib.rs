@@ -43,6 +43,7 @@ pub mod seal;
 mod staging_files;
 #[cfg(test)]
 mod tests;
+mod timeouts;
 
 use std::error::Error as _;
 use std::sync::Arc;
@@ -50,7 +51,6 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::ReqwestConnector;
 use object_store::path::Path;
 use object_store::{ClientConfigKey, GetOptions, ObjectStore, RetryConfig};
 use silt_base::{Context, Error, ImageId, Result, TenantId, TimelineId};
@@ -128,7 +128,7 @@ fn open_s3(bucket_and_prefix: &str, guard: Guard) -> Result<Bucket> {
         ..Default::default()
     };
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-    let builder = builder.with_http_connector(http::Connector(ReqwestConnector::default()));
+    let builder = builder.with_http_connector(http::connector());
     Ok(Bucket::in_s3(builder.build().map_err(Error::invalid)?, prefix.into(), guard))
 }
 

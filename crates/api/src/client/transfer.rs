@@ -1,6 +1,7 @@
 //! Imports and exports, which stream.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -9,6 +10,9 @@ use silt_base::{Error, ImageId, Lsn, Result};
 
 use super::{Client, LONG_ATTEMPT_TIMEOUT, read_reply, send, unreachable};
 use crate::{At, AtQuery, Done, EXPORTED_LSN, FinishImport, ImportTenant, PendingImport, Tenant};
+
+/// Longer than a controller waits for page servers.
+const SILENCE_MAX: Duration = Duration::from_secs(150);
 
 /// A tar archive on its way from a controller.
 pub struct Download(Response);
@@ -20,7 +24,11 @@ impl Download {
 
     /// The next bytes, or `None` once all have come.
     pub async fn next(&mut self) -> Result<Option<Bytes>> {
-        self.0.chunk().await.map_err(|error| unreachable(error).context("the export broke off"))
+        let chunk = match tokio::time::timeout(SILENCE_MAX, self.0.chunk()).await {
+            Ok(chunk) => chunk.map_err(unreachable),
+            Err(_) => Err(Error::unavailable("the controller is silent")),
+        };
+        chunk.map_err(|error| error.context("the export broke off"))
     }
 }
 
@@ -92,5 +100,18 @@ impl Client {
         };
         let path = ["tenants", tenant, "branches", branch, "export"];
         self.ask_controllers(Method::GET, &path, attempt).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_export_ends_when_its_controller_falls_silent() {
+        let body = Body::wrap_stream(futures::stream::pending::<Result<Bytes>>());
+        let mut download = Download(http::Response::new(body).into());
+        let outcome = tokio::time::timeout(Duration::from_secs(600), download.next()).await;
+        assert!(outcome.unwrap().unwrap_err().to_string().contains("silent"));
     }
 }

@@ -2,6 +2,7 @@
 
 mod endpoints;
 mod listings;
+mod slow_links;
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -1,0 +1,80 @@
+//! Requests that take longer than the client's timeout.
+
+use object_store::{ClientOptions, RetryConfig};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::sleep;
+
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+const STEPS: usize = 40;
+const STEP_BYTES: usize = 16 << 10;
+
+/// Moves a body in either direction in twice the timeout.
+async fn trickle(mut socket: TcpStream) -> std::io::Result<()> {
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(socket.read_u8().await?);
+    }
+    let answer = |length| {
+        format!(
+            "HTTP/1.1 200 OK\r\nContent-Length: {length}\r\nETag: 1\r\nConnection: close\r\n\
+             Last-Modified: Fri, 01 Jan 2027 00:00:00 GMT\r\n\r\n"
+        )
+    };
+    let (mut step, pause) = (vec![0; STEP_BYTES], 2 * TIMEOUT / STEPS as u32);
+    if head.starts_with(b"PUT") {
+        for _ in 0..STEPS {
+            sleep(pause).await;
+            socket.read_exact(&mut step).await?;
+        }
+        return socket.write_all(answer(0).as_bytes()).await;
+    }
+    socket.write_all(answer(STEPS * STEP_BYTES).as_bytes()).await?;
+    for _ in 0..STEPS {
+        sleep(pause).await;
+        socket.write_all(&step).await?;
+    }
+    Ok(())
+}
+
+async fn listen() -> (TcpListener, Objects) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let builder = AmazonS3Builder::new()
+        .with_client_options(ClientOptions::new().with_timeout(TIMEOUT).with_allow_http(true))
+        .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+        .with_bucket_name("bucket")
+        .with_access_key_id("key")
+        .with_secret_access_key("secret")
+        .with_retry(RetryConfig { max_retries: 0, ..Default::default() })
+        .with_http_connector(http::connector());
+    (listener, Arc::new(builder.build().unwrap()))
+}
+
+#[tokio::test]
+async fn a_slow_link_carries_a_layer_both_ways() {
+    let (listener, objects) = listen().await;
+    tokio::spawn(async move {
+        loop {
+            tokio::spawn(trickle(listener.accept().await.unwrap().0));
+        }
+    });
+    let (path, layer) = (Path::from("layer"), vec![0; STEPS * STEP_BYTES]);
+    let (mut is_put, mut is_read) = (false, false);
+    for _ in 0..3 {
+        is_put = is_put || objects.put(&path, layer.clone().into()).await.is_ok();
+        let read = async { objects.get(&path).await?.bytes().await };
+        is_read = is_read || read.await.is_ok_and(|bytes| bytes == layer);
+    }
+    assert_eq!((is_put, is_read), (true, true));
+}
+
+#[tokio::test]
+async fn requests_to_a_silent_store_end() {
+    let (_listener, objects) = listen().await;
+    let path = Path::from("layer");
+    let put = |length| objects.put(&path, vec![0; length].into());
+    let (small, large, read) = tokio::join!(put(1), put(STEPS * STEP_BYTES), objects.get(&path));
+    assert!(small.is_err() && large.is_err() && read.is_err());
+}
