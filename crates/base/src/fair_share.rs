@@ -3,7 +3,8 @@
 //! The fuller the pool, the less of it one holder may have: a holder's part of the pool must stay
 //! below the square of the part that is free. One alone gets 38%; in a pool that is 90% full each
 //! may have 1%; and a holder that has nothing is refused only when no place is left. To get there
-//! takes about `2 * sqrt(capacity)` greedy holders, however they take turns.
+//! takes about `2 * sqrt(capacity)` greedy holders, however they take turns. A pool with a reserve
+//! also admits those that have nothing once it is full, so it takes `capacity` holders more.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -16,6 +17,8 @@ use parking_lot::Mutex;
 #[derive(Clone)]
 pub struct FairShare<Holder> {
     capacity: usize,
+    /// Places beyond the capacity, one for each holder.
+    reserve: usize,
     taken: Arc<Mutex<Taken<Holder>>>,
 }
 
@@ -24,7 +27,7 @@ type Account<Holder> = (Holder, Parts);
 type Parts = ArrayVec<u128, 2>;
 
 struct Taken<Holder> {
-    /// At most the capacity.
+    /// At most the capacity and the reserve.
     total: usize,
     /// Holds no zeros, so it is as bounded as the pool.
     by_account: HashMap<Account<Holder>, usize>,
@@ -39,7 +42,12 @@ pub struct Place<Holder: Clone + Eq + Hash> {
 impl<Holder: Clone + Eq + Hash> FairShare<Holder> {
     pub fn new(capacity: usize) -> Self {
         let taken = Taken { total: 0, by_account: HashMap::new() };
-        Self { capacity, taken: Arc::new(Mutex::new(taken)) }
+        Self { capacity, reserve: 0, taken: Arc::new(Mutex::new(taken)) }
+    }
+
+    /// For places that are cheap enough to have up to twice the capacity.
+    pub fn with_reserve(capacity: usize) -> Self {
+        Self { reserve: capacity, ..Self::new(capacity) }
     }
 
     /// A place, unless `holder` has its share. It never waits.
@@ -56,14 +64,16 @@ impl<Holder: Clone + Eq + Hash> FairShare<Holder> {
     ) -> Option<Place<Holder>> {
         const { assert!(DEPTH <= 2) };
         let (account, mut taken) = ((holder, Parts::from_iter(parts)), self.taken.lock());
-        let (capacity, free) = (self.capacity as u128, (self.capacity - taken.total) as u128);
+        let (capacity, free) =
+            (self.capacity as u128, self.capacity.saturating_sub(taken.total) as u128);
         let weight =
             |it: Account<Holder>| taken.by_account.get(&it).map_or(0, |held| held << it.1.len());
-        if with_owners(&account).any(|it| weight(it) as u128 * capacity >= free * free) {
+        let is_over = |weight: usize| weight > 0 && weight as u128 * capacity >= free * free;
+        let is_full = taken.total == self.capacity + self.reserve;
+        if is_full || with_owners(&account).map(weight).any(is_over) {
             return None;
         }
         taken.total += 1;
-        assert!(taken.total <= self.capacity);
         for account in with_owners(&account) {
             *taken.by_account.entry(account).or_default() += 1;
         }

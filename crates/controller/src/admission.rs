@@ -29,11 +29,11 @@ pub type Admitted = Place<String>;
 impl Admission {
     pub fn new(requests_max: usize) -> Self {
         Self {
-            tenant_connections: FairShare::new(TENANT_CONNECTIONS_MAX),
+            tenant_connections: FairShare::with_reserve(TENANT_CONNECTIONS_MAX),
             operator_connections: FairShare::new(OPERATOR_CONNECTIONS_MAX),
-            tenant_requests: FairShare::new(requests_max),
+            tenant_requests: FairShare::with_reserve(requests_max),
             operator_requests: FairShare::new(requests_max),
-            wakes: FairShare::new(requests_max),
+            wakes: FairShare::with_reserve(requests_max),
             operator_wakes: FairShare::new(requests_max),
         }
     }
@@ -88,9 +88,7 @@ mod tests {
         wake("admin.shop.fork").unwrap();
     }
 
-    /// An open bug: see the README's known issues.
     #[test]
-    #[should_panic(expected = "too many requests in progress")]
     fn many_tenants_together_lock_no_other_out() {
         let admission = Admission::new(4096);
         let new_tenant = || Caller {
