@@ -43,10 +43,14 @@ impl Transfers {
             }
         };
 
-        let (length, leases) = (export.length(), self.leases.clone());
+        let (length, leases, history) =
+            (export.length(), self.leases.clone(), self.history.clone());
         let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
         tokio::spawn(async move {
-            let outcome = pump(export, &pages, &sender, &leases, lease).await;
+            let outcome = tokio::select! {
+                outcome = pump(export, &pages, &sender, &leases, lease) => outcome,
+                never = history.follow_routes(&pages) => match never {},
+            };
             leases.give_up(id).await;
             drop(place);
             if let Err(error) = outcome {

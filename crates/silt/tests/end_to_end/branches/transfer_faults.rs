@@ -86,3 +86,19 @@ async fn transfers_pass_over_a_url_that_is_not_silts_and_a_controller_that_fails
     }
     assert_eq!(cluster.connect("copy/main").await.rows("table notes").await, ["kept"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_goes_on_when_its_page_server_is_replaced() {
+    let cluster = Cluster::builder().embedded().without_starting(&["pageserver-2"]).start().await;
+    cluster.create_tenant("shop").await.execute("create table notes as select 'kept'").await;
+    let api = cluster.api().await;
+    let (_, mut download) = api.export("shop", "main", None).await.unwrap();
+    cluster.start_node("pageserver-2").await;
+    cluster.silt("node drain pageserver-1").await;
+    cluster.kill_node("pageserver-1").await;
+    let mut left = download.length();
+    while let Some(bytes) = download.next().await.unwrap() {
+        left -= bytes.len() as u64;
+    }
+    assert_eq!(left, 0);
+}
