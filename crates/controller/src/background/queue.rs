@@ -1,22 +1,24 @@
 //! Takes tasks from the catalog's queue, and removes those that have run.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use silt_api::Timestamp;
 use silt_base::{Error, ErrorKind, Result};
 
 use super::Running;
+use crate::branches::expiry;
 use crate::metrics::METRICS;
-use crate::rows::{Key, Lane, Row, Rows, Task};
+use crate::rows::{Branch, DeletedBranch, DeletedTenant, Group, Key, Lane, Row, Rows, Task};
 
 const TASKS_PER_PAGE: usize = 128;
 pub const RETRY_PAUSE_MIN: Duration = Duration::from_secs(1);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(60);
 
 /// The earliest tasks that are due and that have found a place in `running`. It looks past those
-/// that have not, or one tenant's backlog would hold up everyone.
-pub async fn take_due(rows: &Rows, lane: Lane, running: &mut Running<String>) -> Vec<Task> {
+/// that have not, or one group's backlog would hold up everyone.
+pub async fn take_due(rows: &Rows, lane: Lane, running: &mut Running<String, Group>) -> Vec<Task> {
     let (mut taken, mut after, now) = (Vec::new(), None, Timestamp::now());
     while !running.is_full() {
         let page = rows.page(&Task::in_lane(lane), after.as_ref(), TASKS_PER_PAGE).await;
@@ -24,7 +26,7 @@ pub async fn take_due(rows: &Rows, lane: Lane, running: &mut Running<String>) ->
         let mut due = page.unwrap_or_default();
         due.retain(|task| task.due <= now);
         after = due.get(TASKS_PER_PAGE - 1).map(Row::key);
-        due.retain(|task| running.try_start(task.work.to_string(), task.work.tenant()));
+        due.retain(|task| running.try_start(task.work.to_string(), task.work.group()));
         taken.append(&mut due);
         if after.is_none() {
             break;
@@ -56,8 +58,14 @@ pub async fn attempt<Work: Future<Output = Result<()>>>(
     Ok(())
 }
 
+/// Undoes what a wrong clock has done to the queue.
+pub async fn mend(rows: &Rows) -> Result<()> {
+    recall_retries(rows).await?;
+    restore_deadlines(rows).await
+}
+
 /// Brings forward the tasks that were put off by a clock that was ahead.
-pub async fn recall_retries(rows: &Rows) -> Result<()> {
+async fn recall_retries(rows: &Rows) -> Result<()> {
     let mut tasks = rows.scan(Key::<Task>::all());
     while let Some(task) = tasks.try_next().await? {
         if task.failures > 0 && task.due > Timestamp::now() + 2 * RETRY_PAUSE_MAX {
@@ -66,6 +74,25 @@ pub async fn recall_retries(rows: &Rows) -> Result<()> {
                 transaction.put(&task.work.clone().now());
             });
             recall.await?;
+        }
+    }
+    Ok(())
+}
+
+/// Gives each deadline its task again, if that has run too early, as a recalled one does.
+async fn restore_deadlines(rows: &Rows) -> Result<()> {
+    let mut last_due = HashMap::new();
+    let mut tasks = rows.scan(Task::in_lane(Lane::Quick));
+    while let Some(task) = tasks.try_next().await? {
+        last_due.insert(task.work.to_string(), task.due);
+    }
+    let expiries = rows.scan(Key::<Branch>::all()).map_ok(|it| expiry(&it));
+    let branches = rows.scan(Key::<DeletedBranch>::all()).map_ok(|it| Some(it.purge_task()));
+    let tenants = rows.scan(Key::<DeletedTenant>::all()).map_ok(|it| Some(it.purge_task()));
+    let mut wanted = expiries.chain(branches).chain(tenants);
+    while let Some(task) = wanted.try_next().await? {
+        if let Some(task) = task.filter(|it| last_due.get(&it.work.to_string()) < Some(&it.due)) {
+            rows.write(|transaction| transaction.put(&task)).await?;
         }
     }
     Ok(())

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_api::Timestamp;
-use silt_base::{Error, FairShare, Generation, Lsn, NodeName, Place, Result, Shard};
+use silt_base::{Error, FairShare, Generation, Lsn, NodeName, Place, Result, Shard, TenantId};
 use silt_log_client::archive;
 use silt_objects::Objects;
 use silt_wire::protocol::control::{LogAdvice, LogReport};
@@ -31,7 +31,7 @@ const UPLOAD_DEADLINE: Duration = Duration::from_secs(600);
 
 /// The uploads that acceptors' reports have started.
 pub struct Places {
-    timelines: Mutex<Running<TimelineRef>>,
+    timelines: Mutex<Running<TimelineRef, TenantId>>,
     servers: FairShare<NodeName>,
 }
 
@@ -82,7 +82,7 @@ impl Uploader {
 
     fn upload_in_background(self: &Arc<Self>, timeline: Timeline, committed: Lsn) {
         let reference = timeline.reference();
-        if !self.places.timelines.lock().try_start(reference, Some(reference.tenant)) {
+        if !self.places.timelines.lock().try_start(reference, reference.tenant) {
             return;
         }
         let uploader = self.clone();

@@ -1,7 +1,7 @@
 //! Runs the catalog's queue of tasks, on the controller that leads.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
@@ -13,12 +13,16 @@ use crate::audit_log::{ARCHIVE_AFTER, AuditLog};
 use crate::bootstrap::Bootstrap;
 use crate::branches::Branches;
 use crate::cluster::{Memberships, Nodes};
-use crate::rows::{Key, Lane, RECEIPTS_KEPT_FOR, Receipt, Row, Rows, Task, Work};
+use crate::rows::{Group, Key, Lane, RECEIPTS_KEPT_FOR, Receipt, Row, Rows, Task, Work};
 use crate::tenants::Tenants;
 use crate::transfers::Leases;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-const QUICK_TASKS_AT_ONCE: usize = 64;
+/// Looking past the backlog of an outage must not keep the catalog busy.
+const PAUSE_PER_LOOK: u32 = 8;
+const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// One outage holds up all tasks of a kind, so each kind has places of its own.
+const QUICK_TASKS_PER_KIND: usize = 64;
 /// Every task can be cut short at any point, and is then run again.
 const QUICK_TASK_DEADLINE: Duration = Duration::from_secs(600);
 const SLOW_TASKS_AT_ONCE: usize = 16;
@@ -46,7 +50,7 @@ pub struct Worker {
 impl Worker {
     pub async fn run(self: &Arc<Self>) {
         tokio::join!(
-            self.run_lane(Lane::Quick, Running::new(QUICK_TASKS_AT_ONCE, QUICK_TASKS_AT_ONCE)),
+            self.run_lane(Lane::Quick, Running::new(usize::MAX, QUICK_TASKS_PER_KIND)),
             self.run_lane(Lane::Slow, Running::new(SLOW_TASKS_AT_ONCE, SLOW_TASKS_PER_TENANT)),
             self.sweep_catalog(),
             self.reclaimer.collect_staging_files(),
@@ -54,9 +58,10 @@ impl Worker {
         );
     }
 
-    async fn run_lane(self: &Arc<Self>, lane: Lane, mut running: Running<String>) {
+    async fn run_lane(self: &Arc<Self>, lane: Lane, mut running: Running<String, Group>) {
         let mut tasks = FuturesUnordered::new();
         loop {
+            let began = Instant::now();
             if self.nodes.is_leader() && self.bootstrap.is_laid() {
                 for task in queue::take_due(&self.rows, lane, &mut running).await {
                     let (name, worker) = (task.work.to_string(), self.clone());
@@ -75,7 +80,8 @@ impl Worker {
                 }
                 std::future::pending().await
             };
-            tokio::time::timeout(POLL_INTERVAL, drain).await.ok();
+            let pause = (began.elapsed() * PAUSE_PER_LOOK).clamp(POLL_INTERVAL, PAUSE_MAX);
+            tokio::time::timeout(pause, drain).await.ok();
         }
     }
 
@@ -123,7 +129,7 @@ impl Worker {
             if !self.nodes.is_leader() {
                 continue;
             }
-            if let Err(error) = queue::recall_retries(&self.rows).await {
+            if let Err(error) = queue::mend(&self.rows).await {
                 tracing::warn!(%error, "cannot look through the tasks");
             }
             if let Err(error) = self.delete_old_receipts().await {

@@ -318,7 +318,7 @@ fn delete_branch(transaction: &Transaction, branch: &Branch) {
     expiry(branch).inspect(|task| transaction.delete(task.key()));
 }
 
-fn expiry(branch: &Branch) -> Option<Task> {
+pub fn expiry(branch: &Branch) -> Option<Task> {
     let due = branch.expires_at?;
     Some(Work::Expire { tenant: branch.tenant, branch: branch.name.clone() }.at(due))
 }

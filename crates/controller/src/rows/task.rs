@@ -4,6 +4,7 @@
 //! task is safe to run twice, and on two controllers at once.
 
 use std::fmt;
+use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -60,7 +61,21 @@ pub enum Lane {
     Slow,
 }
 
+/// The tasks that get only a share of their lane.
+#[derive(PartialEq, Eq)]
+pub enum Group {
+    Kind(Discriminant<Work>),
+    Tenant(Option<TenantId>),
+}
+
 impl Work {
+    pub fn group(&self) -> Group {
+        match self.lane() {
+            Lane::Quick => Group::Kind(discriminant(self)),
+            Lane::Slow => Group::Tenant(self.tenant()),
+        }
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
             Self::Clean(_) | Self::CleanTenant(_) | Self::FinishMove(_) | Self::CheckStorage(_) => {

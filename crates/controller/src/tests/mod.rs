@@ -17,6 +17,7 @@ mod object_storage;
 mod old_catalog;
 mod old_restores;
 mod operators;
+mod quota;
 mod restores;
 mod safeguards;
 mod second_opinions;
@@ -25,9 +26,10 @@ mod slow_reads;
 mod snapshots;
 mod stand_ins;
 mod stored_names;
+mod tasks;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use object_store::ObjectStoreExt;
@@ -35,8 +37,7 @@ use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use silt_api::{CreateBranch, FIRST_BRANCH, Timestamp};
 use silt_base::{
-    BootId, ComputeId, ErrorKind, Generation, Incarnation, Lsn, Member, Shard, TenantId, Term,
-    TimelineId, TokenId,
+    BootId, ComputeId, ErrorKind, Generation, Incarnation, Lsn, Member, Shard, Term, TokenId,
 };
 use silt_log_client::archive;
 use silt_objects::{Objects, timeline_prefix};
@@ -45,7 +46,6 @@ use silt_wire::{Access, Principal, Role};
 
 use self::fixture::{Fixture, START, heartbeat, kind, name};
 use crate::Controller;
-use crate::background::{Running, queue};
 use crate::branches::BranchPath;
 use crate::rows::{
     Holder, Lane, Milestones, Owner, Owners, Pin, RequestId, Row, Task, Timeline, TimelineRef,
@@ -171,39 +171,6 @@ async fn a_shard_leaves_an_overworked_server_once_and_its_old_owner_is_fenced() 
     let timeline = fixture.main.reference();
     let late = controller.uploader.confirm(timeline, Shard::WHOLE, owner.generation, Lsn(200));
     assert_eq!(kind(late.await), Some(ErrorKind::Superseded));
-}
-
-#[tokio::test]
-async fn a_task_that_is_asked_for_again_while_it_runs_is_not_lost() {
-    let fixture = &Fixture::new().await;
-    let (task, runs) = (&Work::Reclaim(fixture.main.reference()).now(), &AtomicU32::new(0));
-    fixture.put(task).await;
-    let perform = || async move {
-        if runs.fetch_add(1, Ordering::Relaxed) == 0 {
-            fixture.put(task).await;
-        }
-        Ok(())
-    };
-    queue::attempt(&fixture.controller.rows, task, perform).await.unwrap();
-    let is_queued = fixture.controller.rows.get(&task.key()).await.unwrap().is_some();
-    assert!(is_queued || runs.load(Ordering::Relaxed) == 2);
-}
-
-#[tokio::test]
-async fn neither_repeats_of_a_long_task_nor_a_tenant_s_backlog_hold_up_another_tenant() {
-    let fixture = Fixture::new().await;
-    let clean = |tenant, id, due| {
-        let timeline = TimelineRef { tenant: TenantId(tenant), id: TimelineId(id) };
-        Work::Clean(timeline).at(Timestamp(due))
-    };
-    let repeats = (0..200).map(|due| clean(1, 1, due));
-    let backlog = (200..400).map(|due| clean(2, due.into(), due));
-    let tasks = repeats.chain(backlog).chain([clean(3, 3, 400), clean(4, 4, u64::MAX)]);
-    futures::future::join_all(tasks.map(async |task| fixture.put(&task).await)).await;
-    let taken =
-        queue::take_due(&fixture.controller.rows, Lane::Slow, &mut Running::new(8, 4)).await;
-    let tenants = Vec::from_iter(taken.iter().map(|task| task.work.tenant().unwrap().0));
-    assert_eq!(tenants, [1, 2, 2, 2, 2, 3]);
 }
 
 #[tokio::test]
