@@ -64,8 +64,8 @@ impl Branches {
                     self.quota.grant(path.tenant, request.caller).await?;
                 }
                 let (parent, timeline) = self.open_parent(&transaction, path, &branch).await?;
-                let (head, eras) =
-                    self.fork_point(&transaction, request.caller, &parent, &timeline, None).await?;
+                let (by, from) = (request.caller, (&parent, &timeline));
+                let (head, eras) = self.rewind_point(&transaction, by, &branch, from, None).await?;
                 let child = history::add_fork(&transaction, &head);
                 eras.inherit(&transaction, &child);
                 let timeline = child.id;
@@ -107,8 +107,8 @@ impl Branches {
             if request.caller.tenant.is_some() {
                 granted?;
             }
-            let (by, at) = (request.caller, Some(wanted.at));
-            let (point, eras) = self.fork_point(&transaction, by, &branch, &timeline, at).await?;
+            let (by, from, at) = (request.caller, (&branch, &timeline), Some(wanted.at));
+            let (point, eras) = self.rewind_point(&transaction, by, &branch, from, at).await?;
             Box::pin(self.history.save_asynchronous_commits(&timeline)).await?;
             let child = history::add_fork(&transaction, &point);
             eras.inherit(&transaction, &child);

@@ -109,6 +109,29 @@ impl Branches {
         Ok((point, eras))
     }
 
+    /// A [`Self::fork_point`] that `fork` is to be rewound to. Its maker keeps its URL, so that token too
+    /// must have the right to see it.
+    pub(super) async fn rewind_point(
+        &self,
+        transaction: &Transaction,
+        caller: Caller,
+        fork: &Branch,
+        (branch, timeline): (&Branch, &Timeline),
+        at: Option<At>,
+    ) -> Result<(Point, Eras)> {
+        let (point, eras) = self.fork_point(transaction, caller, branch, timeline, at).await?;
+        if let Some(maker) = caller.other_maker(transaction, fork).await?
+            && maker.require_right_to_read(branch, timeline, point.position).is_err()
+        {
+            return Err(Error::conflict(format_args!(
+                "the token {} made {}, and may not see that state of {}: make a new fork, or \
+                 revoke that token and rotate this fork's password",
+                maker.token, fork.name, branch.name
+            )));
+        }
+        Ok((point, eras))
+    }
+
     /// Looks up the time of a new fork's `point` in the background, since that takes object storage.
     /// If it fails, the branch goes on showing the time at which it was made.
     pub(super) fn fill_in_moment(&self, branch: &Branch, point: Point) {

@@ -104,6 +104,24 @@ impl Caller {
         Ok(tokio::try_join!(token, tenant.check_alive(transaction))?.1)
     }
 
+    /// The token with a source that made `branch`, if that is another, and may still use it.
+    pub async fn other_maker(
+        self,
+        transaction: &Transaction,
+        branch: &Branch,
+    ) -> Result<Option<Self>> {
+        let Some(token) = branch.safeguards.made_by.filter(|maker| *maker != self.token) else {
+            return Ok(None);
+        };
+        let row = transaction.get(&Token::at(token)).await?.filter(|row| {
+            !row.is_revoked && row.limits.expires_at.is_none_or(|end| end > Timestamp::now())
+        });
+        let tenant = Some(branch.tenant);
+        let source = row.and_then(|row| row.limits.source).map(|(source, _)| source);
+        let maker = Self { token, tenant, is_forks_only: true, source, ..self };
+        Ok((source.is_some() && maker.require_access(branch).is_ok()).then_some(maker))
+    }
+
     pub fn require_operator(self) -> Result<()> {
         match self.tenant {
             None => Ok(()),

@@ -187,6 +187,21 @@ async fn a_token_for_one_branch_does_not_follow_it_to_another_branch_s_data() {
 }
 
 #[tokio::test]
+async fn nobody_resets_a_token_s_fork_to_what_the_token_may_not_see() {
+    let shop = Shop::start().await;
+    shop.fork("masked", "main", None).await.unwrap();
+    let token = shop.cluster.json("token create --tenant shop --forks-only --from masked").await;
+    let ci = shop.api.with_token(token["secret"].as_str());
+    ci.create_branch("shop", &CreateBranch::fork("pr", "masked")).await.unwrap();
+    shop.api.reset_branch("shop", "pr").await.unwrap();
+    shop.api.reset_branch("shop", "masked").await.unwrap();
+    let reset = shop.api.reset_branch("shop", "pr").await;
+    assert_fails(reset, silt_base::ErrorKind::Conflict, "may not see");
+    shop.api.revoke_token(token["id"].as_str().unwrap()).await.unwrap();
+    shop.api.reset_branch("shop", "pr").await.unwrap();
+}
+
+#[tokio::test]
 async fn a_token_expires() {
     let shop = Shop::start().await;
     let [brief, lasting] = [shop.token("--ttl 1s").await, shop.token("--ttl 1h").await];
