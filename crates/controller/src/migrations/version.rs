@@ -65,7 +65,9 @@ impl VersionKeeper {
             if !older.is_empty() {
                 return refuse(&format_args!("first upgrade or remove {older}"));
             }
-            if has_steps_due(&stored) {
+            // Later steps may wait: 0.2's command line asks for each version in turn, with no pause.
+            let cluster = ClusterVersion::DRAINING;
+            if has_steps_due(&Version { cluster, ..stored.clone() }) {
                 return refuse(&"the migrations of the last upgrade are not finished");
             }
             transaction.put(&Version { cluster: wanted, ..stored });

@@ -329,9 +329,10 @@ async fn the_version_rises_only_when_asked_once_every_node_supports_it_and_its_s
     assert!(refusal(next).await.contains("upgrade or remove down"));
 
     upgrade(Role::Acceptor, "down").await;
-    let finished = rows.get(&Key::<Version>::all()).await.unwrap().unwrap();
+    let mut finished = rows.get(&Key::<Version>::all()).await.unwrap().unwrap();
     fixture.put(&Version::new(present, [])).await;
     assert!(refusal(next).await.contains("migrations"));
+    assert!(finished.migrated.remove("start-of-stamps"));
     fixture.put(&finished).await;
     assert!(refusal(ClusterVersion(newest.0 + 1)).await.contains("upgrade or remove"));
     assert_eq!(version.read().await, Ok(present));

@@ -87,7 +87,7 @@ fn describe(upgrade: &Upgrade) -> String {
     ];
     if newest_versions(upgrade).min() > Some(version) {
         lines.push(
-            "Every node supports the next. You can go back until `silt upgrade finish`.".into(),
+            format!("Every node supports the next. Until `silt upgrade finish`, you can go back to a release that supports {version}."),
         );
     }
     lines.push(
