@@ -17,7 +17,7 @@ tests:
         alertname: SiltQuorumLost
         exp_alerts: &quorum
           - exp_labels: { severity: page }
-            exp_annotations: { summary: "Two or more acceptors are not serving, so commits may be refused" }
+            exp_annotations: { summary: "Two or more acceptors are not serving their disks, so commits may be refused" }
       - { eval_time: 3h, alertname: SiltQuorumLost, exp_alerts: *quorum }
       - { eval_time: 7m, alertname: SiltNodeDown }
       - eval_time: 9m
@@ -25,6 +25,24 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket }
             exp_annotations: { summary: 1 nodes are silent }
+
+  - name: two acceptors return on empty disks, and then the only controller dies
+    interval: 1m
+    input_series:
+      - { series: 'silt_node_serving{role="controller",node="a"}', values: 1x10 stale }
+      - { series: silt_controller_acceptors_down, values: 0x10 stale }
+      - { series: silt_controller_timelines_stranded, values: 0x4 3x5 stale }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: SiltQuorumLost }
+      - eval_time: 8m
+        alertname: SiltQuorumLost
+        exp_alerts: *quorum
+      - { eval_time: 10m, alertname: SiltNoController }
+      - eval_time: 13m
+        alertname: SiltNoController
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "No controller serves, so no branch can be woken or forked" }
 
   - name: the leading controller takes no snapshot
     interval: 1m

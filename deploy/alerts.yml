@@ -4,14 +4,22 @@ groups:
     rules:
       - alert: SiltQuorumLost
         # One acceptor down is survivable. A second can leave some timelines without a majority.
-        # The first half needs no controller, but forgets an acceptor that has been away for an hour.
+        # The first part needs no controller, but forgets an acceptor that has been away for an hour.
+        # The last is for acceptors that are back on other disks.
         expr: >
           count(max_over_time(silt_node_serving{role="acceptor"}[1h]))
           - (sum(silt_node_serving{role="acceptor"}) or vector(0)) >= 2
           or max(silt_controller_acceptors_down) >= 2
+          or max(silt_controller_timelines_stranded) > 0
         for: 15s
         labels: { severity: page }
-        annotations: { summary: "Two or more acceptors are not serving, so commits may be refused" }
+        annotations: { summary: "Two or more acceptors are not serving their disks, so commits may be refused" }
+
+      - alert: SiltNoController
+        expr: absent(silt_node_serving{role="controller"} == 1)
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No controller serves, so no branch can be woken or forked" }
 
       - alert: SiltNodeDown
         expr: max(silt_controller_nodes_down) > 0

@@ -97,6 +97,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             controller.deletions.keep_publishing(&node),
             healer.run(),
             healer.keep_zones_apart(),
+            controller.rescuer.keep_counting(),
             worker.run(),
             figures
         );

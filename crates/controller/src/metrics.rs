@@ -28,6 +28,7 @@ pub struct Metrics {
     pub acceptors_down: Gauge,
     pub nodes_unhealthy: Gauge,
     pub may_be_cut_off: Gauge,
+    pub timelines_stranded: Gauge,
     pub timelines_in_too_few_zones: Gauge,
 }
 
@@ -42,6 +43,8 @@ impl Metrics {
                 status.figures.insert("catalog_witnesses".into(), witnesses);
                 let silent = self.catalog_witnesses_silent.get() as u64;
                 status.figures.insert("catalog_witnesses_silent".into(), silent);
+                let stranded = self.timelines_stranded.get() as u64;
+                status.figures.insert("timelines_stranded".into(), stranded);
                 let crowded = self.timelines_in_too_few_zones.get() as u64;
                 status.figures.insert("timelines_in_too_few_zones".into(), crowded);
             });
@@ -86,6 +89,10 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         wake_seconds: seconds("wake_seconds", "Time to find or start a compute"),
         shards_moved: counter("shards_moved", "Shards given to another page server"),
         memberships_changed: counter("memberships_changed", "Logs moved to other acceptors"),
+        timelines_stranded: gauge(
+            "timelines_stranded",
+            "Branches with no majority of their acceptors' disks running, counted by the leader",
+        ),
         timelines_in_too_few_zones: gauge(
             "timelines_in_too_few_zones",
             "Timelines whose acceptors could be in more zones, counted up to 1000 by the leader",

@@ -16,6 +16,7 @@
 //! since the pin's holder reads it from this timeline. A tail that cannot be checked is set aside on a
 //! branch of its own, or as an object if the pages at its start have expired.
 
+mod count;
 mod heir;
 mod survey;
 

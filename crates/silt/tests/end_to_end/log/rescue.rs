@@ -56,6 +56,9 @@ async fn a_rescue_keeps_what_only_the_survivor_has_once_the_operator_agrees() {
     let greedy = Stranded { kept_through: head + 8, ..listed.clone() };
     assert_eq!(cluster.api().await.rescue(&greedy).await.unwrap_err().kind(), ErrorKind::Conflict);
     assert!(Session::try_connect(&cluster.url("shop/main").await).await.is_err());
+    let is_counted =
+        async || cluster.try_figure("controller-1", "timelines_stranded").await == Some(1);
+    silt_testkit::until("it is counted for the alerts", is_counted).await;
 
     cluster.silt("rescue shop/main --accept-loss").await;
     assert!(stranded(&cluster).await.is_empty());
