@@ -12,9 +12,11 @@ const TICKS = 5;
 const DAY = 86_400_000;
 
 // Each branch after its parent, with the row that it hangs from.
-function arrange(branches) {
-  const names = new Set(branches.map((branch) => branch.name));
-  const children = Map.groupBy(branches, (branch) => (names.has(branch.parent) ? branch.parent : null));
+export function arrange(branches) {
+  const births = new Map(branches.map((branch) => [branch.name, Date.parse(branch.created_at)]));
+  // A younger branch has only taken the name of the parent.
+  const hasParent = (branch) => births.get(branch.parent) <= births.get(branch.name);
+  const children = Map.groupBy(branches, (branch) => (hasParent(branch) ? branch.parent : null));
   const take = (name, parentRow) => {
     const own = children.get(name) ?? [];
     children.delete(name);

@@ -4,6 +4,7 @@ import { call } from "./api.js";
 import { bytes, html, reporting, row, table } from "./dom.js";
 
 const REFRESH_MILLISECONDS = 2000;
+const PATIENCE_MILLISECONDS = 10_000;
 const ROLES = ["acceptor", "pageserver", "compute", "gateway", "controller"];
 
 const size = (count) => (count == null ? "" : bytes(count));
@@ -33,7 +34,13 @@ export async function nodesView() {
   const [nodesBody, heldBody] = [html("tbody"), html("tbody")];
 
   async function refresh() {
-    const [{ nodes }, { logs }] = await Promise.all([call("GET", ["nodes"]), call("GET", ["held-logs"])]);
+    const signal = AbortSignal.timeout(PATIENCE_MILLISECONDS);
+    const get = (name, body) =>
+      call("GET", [name], { signal }).catch((error) => {
+        body.replaceChildren();
+        throw signal.aborted ? new Error("The controller does not answer.") : error;
+      });
+    const [{ nodes }, { logs }] = await Promise.all([get("nodes", nodesBody), get("held-logs", heldBody)]);
     nodes.sort((a, b) => ROLES.indexOf(a.role) - ROLES.indexOf(b.role));
     nodesBody.replaceChildren(...nodes.map(nodeRow));
     heldBody.replaceChildren(...logs.map(heldRow));

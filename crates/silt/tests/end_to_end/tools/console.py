@@ -119,5 +119,13 @@ with Chrome(options=options, service=Service(shutil.which("chromedriver"))) as b
     # Its one compute has no session, which makes it no part of the host's load.
     until(lambda: re.search(r"^compute-1\t.*\t1$", text(), re.MULTILINE))
     assert not [entry for entry in browser.get_log("browser") if "NaN" in entry["message"]]
+    draw_namesakes = """
+        const { arrange } = await import(new URL("chart.js", document.querySelector("script[src]").src));
+        const branch = (name, parent, day) => ({ name, parent, created_at: `2020-01-${day}`, moment: `2020-01-${day}` });
+        return arrange([branch("fork", "parent", 10), branch("parent", null, 20)]).map((row) => row.parentRow);
+    """
+    assert browser.execute_script(draw_namesakes) == [None, None], "a fork hangs from a namesake of its parent"
+    browser.execute_script("window.fetch = (_, { signal }) => new Promise((_, fail) => signal && (signal.onabort = fail))")
+    until(lambda: "does not answer" in the("#notice").text and "acceptor-3" not in text())
     click("#sign-out")
     the("#token")
