@@ -23,6 +23,7 @@ use silt_objects::{
     Objects, classify, delete_all, make_durable, newest_first, tenant_prefix, timeline_prefix,
 };
 
+pub(crate) const FOLDER: &str = "log";
 const MAGIC: &[u8; 8] = b"SILT-LOG";
 const VERSION: u32 = 1;
 const HEADER_BYTES: usize = 48;
@@ -115,6 +116,10 @@ pub(crate) async fn get(
     decode(timeline, range, object).context(path)
 }
 
+pub(crate) fn check(timeline: TimelineId, path: &Path, object: Bytes) -> Result<()> {
+    range_of(path).map_or(Ok(()), |range| decode(timeline, &range, object).map(drop))
+}
+
 fn decode(timeline: TimelineId, range: &Range<Lsn>, mut object: Bytes) -> Result<Bytes> {
     let version = object.strip_prefix(MAGIC).and_then(<[u8]>::first_chunk).copied();
     if let Some(version) = version.map(u32::from_le_bytes).filter(|&version| version != VERSION) {
@@ -138,7 +143,7 @@ fn header(timeline: TimelineId, range: &Range<Lsn>, log: &[u8]) -> Bytes {
 }
 
 fn prefix(tenant: TenantId, timeline: TimelineId) -> Path {
-    timeline_prefix(tenant, timeline).join("log")
+    timeline_prefix(tenant, timeline).join(FOLDER)
 }
 
 fn path(tenant: TenantId, timeline: TimelineId, range: &Range<Lsn>) -> Path {

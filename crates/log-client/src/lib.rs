@@ -11,6 +11,7 @@ mod log;
 pub mod members_object;
 mod reader;
 mod runs;
+pub mod scrub;
 mod writer;
 
 use std::sync::LazyLock;

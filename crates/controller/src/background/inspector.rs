@@ -1,16 +1,22 @@
 //! Answers operators' questions about what is stored: one page, the space used, and whether all
 //! of it is intact.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
 use silt_api::{Page, Scrub, Storage};
 use silt_base::{Error, ErrorKind, Key, Lsn, Result, Shard};
-use silt_objects::{Objects, classify, image_prefix, tenant_prefix};
+use silt_log_client::scrub::{Check, FOLDERS};
+use silt_objects::{
+    Objects, classify, first_members_path, image_prefix, later_members_prefix, tenant_prefix,
+    timeline_prefix,
+};
 use silt_wire::protocol::pages::ScrubReport;
 
 use super::LONG_CALL;
-use crate::cluster::{READ_HEAD_START, Shards};
+use crate::cluster::{READ_HEAD_START, Shards, members_object};
 use crate::history::{History, Point};
 use crate::rows::{Row, Rows, Tenant, Timeline};
 
@@ -62,13 +68,22 @@ impl Inspector {
         });
         add(&mut total, "the image", as_report(image)?);
 
+        // A restored catalog does not know of all uploads.
+        let folders = self.objects.list_with_delimiter(Some(&tenant_prefix(tenant.facts.id))).await;
+        let folders = &HashSet::<_>::from_iter(folders.map_err(classify)?.common_prefixes);
         let scrub = |timeline: Timeline| async move {
-            Ok::<_, Error>((timeline.id, self.scrub_timeline(&timeline).await?))
+            let has_objects = folders.contains(&timeline_prefix(timeline.tenant.id, timeline.id));
+            let log = match has_objects || timeline.membership.is_some() {
+                true => self.scrub_log(&timeline).await?,
+                false => ScrubReport::default(),
+            };
+            Ok::<_, Error>((timeline.id, log, self.scrub_timeline(&timeline, has_objects).await?))
         };
         let timelines = self.rows.scan(Timeline::of(tenant.facts.id));
         let mut scrubs = timelines.map_ok(scrub).try_buffer_unordered(SCRUBS_AT_ONCE).boxed();
-        while let Some((timeline, reports)) = scrubs.try_next().await? {
+        while let Some((timeline, log, reports)) = scrubs.try_next().await? {
             total.timelines += 1;
+            add(&mut total, &format!("timeline {timeline}"), log);
             for (number, report) in reports.into_iter().enumerate() {
                 add(&mut total, &format!("timeline {timeline}, shard {number}"), report);
             }
@@ -76,10 +91,42 @@ impl Inspector {
         Ok(total)
     }
 
+    /// Checks its archived WAL, its dates and the records of its acceptors.
+    async fn scrub_log(&self, timeline: &Timeline) -> Result<ScrubReport> {
+        let (tenant, id) = (timeline.tenant.id, timeline.id);
+        let members: Check = |_, path, object| members_object::ending(path, &object).map(drop);
+        let folders = FOLDERS.map(|(name, check)| (timeline_prefix(tenant, id).join(name), check));
+        let mut objects = vec![(first_members_path(tenant, id), members)];
+        for (folder, check) in
+            folders.into_iter().chain([(later_members_prefix(tenant, id), members)])
+        {
+            let paths = silt_objects::list(&self.objects, &folder).await?;
+            objects.extend(paths.into_iter().map(|path| (path, check)));
+        }
+        let mut report = ScrubReport::default();
+        for (path, check) in objects {
+            let object = async { self.objects.get(&path).await?.bytes().await };
+            let object = match object.await.map_err(classify) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                object => object?,
+            };
+            report.objects += 1;
+            report.bytes += object.len() as u64;
+            report
+                .problems
+                .extend(check(id, &path, object).err().map(|it| format!("{path}: {it}")));
+        }
+        Ok(report)
+    }
+
     /// A report for each shard, or none if the timeline has uploaded nothing or is on its way out.
-    async fn scrub_timeline(&self, timeline: &Timeline) -> Result<Vec<ScrubReport>> {
+    async fn scrub_timeline(
+        &self,
+        timeline: &Timeline,
+        has_objects: bool,
+    ) -> Result<Vec<ScrubReport>> {
         let uploads = self.history.uploads(timeline).await?;
-        if uploads.shards.iter().all(|uploaded| *uploaded == timeline.start)
+        if !has_objects && uploads.shards.iter().all(|uploaded| *uploaded == timeline.start)
             || self.is_on_its_way_out(timeline).await?
         {
             return Ok(Vec::new());

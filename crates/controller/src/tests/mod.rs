@@ -20,6 +20,7 @@ mod operators;
 mod quota;
 mod restores;
 mod safeguards;
+mod scrubs;
 mod second_opinions;
 mod shared_raises;
 mod slow_reads;
@@ -216,14 +217,6 @@ async fn nobody_is_confirmed_as_owner_of_a_timeline_that_is_being_reclaimed() {
     confirm().await.unwrap();
     fixture.end_after_an_upload().await;
     assert_eq!(kind(confirm().await), Some(ErrorKind::NotFound));
-}
-
-#[tokio::test]
-async fn scrub_passes_over_a_timeline_that_is_being_reclaimed() {
-    let fixture = Fixture::new().await;
-    fixture.end_after_an_upload().await;
-    let problems = fixture.controller.inspector.scrub(&fixture.tenant).await.unwrap().problems;
-    assert!(problems.iter().all(|problem| problem.starts_with("the image")), "{problems:?}");
 }
 
 #[tokio::test]

@@ -19,7 +19,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use silt_base::{Context, Error, ErrorKind, Lsn, Result, Retention};
+use silt_base::{Context, Error, ErrorKind, Lsn, Result, Retention, TimelineId};
 use silt_consensus::dates::{Date, WallTime};
 use silt_objects::{
     Objects, classify, delete_all, make_durable, newest_first, seal, timeline_prefix,
@@ -28,6 +28,7 @@ use tokio::time::Instant;
 
 use crate::Log;
 
+pub(crate) const FOLDER: &str = "dates";
 const MAGIC: &[u8; 8] = b"SILTDATE";
 const VERSION: u32 = 1;
 const HEADER_BYTES: usize = 16;
@@ -42,7 +43,7 @@ pub(super) struct DateFiles<'a> {
 
 impl<'a> DateFiles<'a> {
     pub fn of(log: &Log, objects: &'a Objects) -> Self {
-        Self { objects, prefix: timeline_prefix(log.tenant, log.timeline).join("dates") }
+        Self { objects, prefix: timeline_prefix(log.tenant, log.timeline).join(FOLDER) }
     }
 
     /// Stores ascending batches of dates. What has come is kept if the rest fails or takes too long
@@ -154,6 +155,10 @@ fn encode(path: &Path, dates: &[Date]) -> Bytes {
     }));
     let body = postcard::to_stdvec(&rows).expect("plain data can be encoded");
     [header(path, &body), body].concat().into()
+}
+
+pub(crate) fn check(_: TimelineId, path: &Path, object: Bytes) -> Result<()> {
+    summary_in(path).map_or(Ok(()), |summary| decode(path, summary.wal, &object).map(drop))
 }
 
 fn decode(path: &Path, wal: Range<Lsn>, object: &[u8]) -> Result<Vec<Date>> {

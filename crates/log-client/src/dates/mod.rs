@@ -15,6 +15,7 @@ use silt_objects::Objects;
 use tokio::time::{Instant, timeout_at};
 
 use self::files::{DateFiles, summary};
+pub(crate) use self::files::{FOLDER, check};
 use crate::Log;
 use crate::log::{CALL_TIMEOUT, COURTESY_TIMEOUT};
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use silt_api::{Cleaned, Client};
-use silt_base::{Context as _, Error, Result};
+use silt_base::{Context as _, Error, ErrorKind, Result};
 
 use super::arguments::{BranchAt, BranchPath};
 use crate::context::Context;
@@ -89,6 +89,7 @@ pub struct Scrub {
 impl Scrub {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
+        let is_of_all = self.tenant.is_none();
         let tenants = match self.tenant {
             Some(tenant) => vec![tenant],
             None => client.all_tenants("").await?.into_iter().map(|tenant| tenant.name).collect(),
@@ -96,7 +97,14 @@ impl Scrub {
         let mut total = silt_api::Scrub::default();
         for (done, tenant) in tenants.iter().enumerate() {
             eprintln!("[{}/{}] {tenant}", done + 1, tenants.len());
-            let scrub = client.scrub(tenant).await.context(tenant)?;
+            let scrub = match client.scrub(tenant).await {
+                Err(error) if is_of_all && error.kind() == ErrorKind::NotFound => continue,
+                Err(error) if !total.problems.is_empty() => {
+                    total.problems.push(format!("{tenant}: the check broke off: {error}"));
+                    break;
+                }
+                scrub => scrub.context(tenant)?,
+            };
             total.timelines += scrub.timelines;
             total.objects += scrub.objects;
             total.bytes += scrub.bytes;

@@ -6,4 +6,4 @@ mod import_answers;
 mod import_export;
 mod import_sources;
 mod resumed_imports;
-mod transfer_faults;
+pub mod transfer_faults;

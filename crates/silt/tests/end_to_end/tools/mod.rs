@@ -10,4 +10,5 @@ mod integrations;
 mod local_cluster;
 mod mentions;
 mod operators;
+mod scrubs;
 mod timing;

@@ -1,6 +1,5 @@
-"""Two acceptors come back on empty disks. The branch is stranded, and no alert fires, though fault-model.md names
-SiltQuorumLost for just this. `control` leaves the two stopped. `reboot` instead loses one disk beside a crash of
-another machine.
+"""One acceptor loses its disk while another's machine crashes. The branch waits for a vouch, and no alert fires.
+`control` leaves the two stopped.
 """
 
 from lib.nodes import *
@@ -12,13 +11,8 @@ p = Prometheus(c)
 two = ["acceptor-1", "acceptor-2"]
 c.kill(*two)
 c.wipe(two[0])
-if "reboot" in sys.argv:
-    [
-        os.remove(f)
-        for f in glob.glob("/dev/shm/silt" + re.sub(r"[^A-Za-z0-9]", "-", os.path.realpath(f"{c.dir}/{two[1]}")) + ".*")
-    ]
-else:
-    c.wipe(two[1])
+for f in glob.glob("/dev/shm/silt" + re.sub(r"[^A-Za-z0-9]", "-", os.path.realpath(f"{c.dir}/{two[1]}")) + ".*"):
+    os.remove(f)
 if not CONTROL:
     c.start(*two)
 fired = until(p.firing, 170)
