@@ -125,7 +125,8 @@ with Chrome(options=options, service=Service(shutil.which("chromedriver"))) as b
         return arrange([branch("fork", "parent", 10), branch("parent", null, 20)]).map((row) => row.parentRow);
     """
     assert browser.execute_script(draw_namesakes) == [None, None], "a fork hangs from a namesake of its parent"
-    browser.execute_script("window.fetch = (_, { signal }) => new Promise((_, fail) => signal && (signal.onabort = fail))")
+    hang = "window.fetch = (_, { signal }) => new Promise((_, fail) => signal?.addEventListener('abort', fail))"
+    browser.execute_script(hang)
     until(lambda: "does not answer" in the("#notice").text and "acceptor-3" not in text())
     click("#sign-out")
     the("#token")

@@ -24,6 +24,7 @@ async fn a_scrub_of_all_keeps_its_findings_when_a_tenant_is_deleted() {
         async move { api.delete_tenant("gone").await.is_ok() }
     };
     let url = relay(&cluster, "/gone/scrub", delete).await;
-    let scrub = run(cluster.command("scrub").env("SILT_URL", url)).await;
+    let settings = [("SILT_URL", url), ("SILT_TOKEN", cluster.secret("operator.token"))];
+    let scrub = run(cluster.command("scrub").envs(settings)).await;
     assert!(scrub.stdout.contains("missing") && !scrub.stdout.contains("gone"), "{scrub:?}");
 }
