@@ -1,9 +1,10 @@
 //! Holds a tenant to its limit on stored bytes.
 //!
 //! Once all that it stores reaches the limit, its forks stop. `main` and its protected branches stop
-//! only if what they can read reaches it, so that no pull request can take production down.
+//! only for what branches read that are or were protected. No forks-only token can use those, so no
+//! pull request can take production down.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,13 +17,15 @@ use silt_objects::{Objects, classify, tenant_prefix};
 use super::GcSchedule;
 use crate::computes::Computes;
 use crate::history::History;
-use crate::rows::{AuditEntry, Branch, Overuse, Rows, Tenant, TenantFacts, Timeline, Work};
+use crate::rows::{
+    AuditEntry, Branch, DeletedBranch, LIMITS_KEPT_MAX, Overuse, Rows, Tenant, TenantFacts,
+    Timeline, Work,
+};
 
 /// A tenant is measured about this often while it uploads as much as its limit.
 const CHECKS_PER_LIMIT: f64 = 64.0;
-/// A restore is never refused, and leaves bytes behind that production cannot read. So production
-/// also stops once its ended ancestors hold this many limits. Forks stop long before they add that.
-const LIMITS_IN_ENDED_ANCESTORS: u64 = 4;
+/// Layers that production reads only in part are sampled this often for each limit of their size.
+const SAMPLES_PER_LIMIT: u64 = 64;
 const STOPS_AT_ONCE: usize = 16;
 const MANIFESTS_AT_ONCE: usize = 16;
 /// A slower stop goes on by itself, and must not spare the tenant's other branches.
@@ -36,14 +39,8 @@ pub struct StorageLimits {
     pub gc_schedule: GcSchedule,
 }
 
-/// What `main` and the protected branches read.
-#[derive(Default)]
-struct Production {
-    /// Their own timelines at the heads, and their ancestors at the forks.
-    positions: HashMap<TimelineId, BTreeSet<Lsn>>,
-    /// Those of the ancestors that have lost their names, as they stand in objects' names.
-    ended: HashSet<String>,
-}
+/// Where some branches read: their own timelines at the heads, and their ancestors at the forks.
+type Positions = HashMap<TimelineId, BTreeSet<Lsn>>;
 
 /// True with a chance in proportion to the `bytes` that were just stored. That needs no count that
 /// all of a tenant's uploads would have to share. WAL is no measure: one record can copy a database.
@@ -62,11 +59,20 @@ impl StorageLimits {
             return Ok(());
         };
         let (limit, tenant) = (tenant.policy.storage_bytes_max, &tenant);
-        let overuse = self.measure(facts, limit).await?;
+        let sizes = self.objects.list(Some(&tenant_prefix(facts.id))).map_err(classify);
+        let bytes =
+            sizes.try_fold(0, |sum, object| std::future::ready(Ok(sum + object.size))).await?;
+        let overuse = if bytes < limit { Overuse::None } else { self.blame(facts, limit).await? };
+        let is_far_over = bytes / LIMITS_KEPT_MAX >= limit;
         let record = self.rows.transact(|transaction| async move {
             let mut now = tenant.check_alive(&transaction).await?;
             // Whoever changed the limit has queued another check.
-            if now.policy.storage_bytes_max == limit && now.policy.overuse != overuse {
+            let is_current = now.policy.storage_bytes_max == limit;
+            if is_current && now.policy.is_far_over_limit != is_far_over {
+                now.policy.is_far_over_limit = is_far_over;
+                transaction.put_settings(&now);
+            }
+            if is_current && now.policy.overuse != overuse {
                 now.policy.overuse = overuse;
                 transaction.put_settings(&now);
                 let entry = AuditEntry::new(None, "tenant.storage-limit", &facts.name).of(facts);
@@ -94,35 +100,50 @@ impl StorageLimits {
         self.rows.scan(Branch::of(facts.id)).try_for_each_concurrent(STOPS_AT_ONCE, stop).await
     }
 
-    async fn measure(&self, facts: &TenantFacts, limit: u64) -> Result<Overuse> {
-        let production = self.production(facts).await?;
-        let (prefix, mut all_bytes, mut ended_bytes) = (tenant_prefix(facts.id), 0, 0);
-        let mut objects = self.objects.list(Some(&prefix));
-        while let Some(object) = objects.try_next().await.map_err(classify)? {
-            let timeline = object.location.prefix_match(&prefix).and_then(|mut rest| rest.next());
-            all_bytes += object.size;
-            if timeline.is_some_and(|timeline| production.ended.contains(timeline.as_ref())) {
-                ended_bytes += object.size;
+    /// For a tenant that has reached its `limit`.
+    async fn blame(&self, facts: &TenantFacts, limit: u64) -> Result<Overuse> {
+        let deleted = self.rows.scan(DeletedBranch::starting(facts.id, ""));
+        let named = self.rows.scan(Branch::of(facts.id)).map_ok(|it| (it.is_production(), it));
+        let mut branches = named.chain(deleted.map_ok(|it| (false, it.branch)));
+        let (mut present, mut with_former) = (Positions::new(), Positions::new());
+        while let Some((is_production, branch)) = branches.try_next().await? {
+            if !is_production && !branch.safeguards.was_protected {
+                continue;
+            }
+            for (timeline, position) in self.positions_of(&branch).await? {
+                with_former.entry(timeline).or_default().insert(position);
+                if is_production {
+                    present.entry(timeline).or_default().insert(position);
+                }
             }
         }
-        Ok(if all_bytes < limit {
-            Overuse::None
-        } else if ended_bytes / LIMITS_IN_ENDED_ANCESTORS < limit
-            && self.bytes_read_by(facts, &production).await? < limit
-        {
-            Overuse::ByForks
-        } else {
-            Overuse::ByProduction
-        })
+        let is_to_blame = self.bytes_read_at(facts, &present, limit).await? >= limit
+            || with_former != present
+                && self.bytes_read_at(facts, &with_former, limit).await? / LIMITS_KEPT_MAX >= limit;
+        Ok(if is_to_blame { Overuse::ByProduction } else { Overuse::ByForks })
+    }
+
+    async fn positions_of(&self, branch: &Branch) -> Result<Vec<(TimelineId, Lsn)>> {
+        let Some(own) = self.rows.get(&Timeline::at(branch.timeline_ref())).await? else {
+            return Ok(Vec::new());
+        };
+        let ancestry = self.history.ancestry(&own).await?;
+        let forks = ancestry.timelines().iter().filter_map(|it| Some((it.parent?, it.start)));
+        Ok(forks.chain([(own.id, Lsn::MAX)]).collect())
     }
 
     /// Goes by manifests. In a listing, a merge under way doubles what is kept for forks too.
-    async fn bytes_read_by(&self, facts: &TenantFacts, production: &Production) -> Result<u64> {
+    async fn bytes_read_at(&self, facts: &TenantFacts, all: &Positions, limit: u64) -> Result<u64> {
         let mut shares = Vec::new();
-        for (&timeline, positions) in &production.positions {
+        for (&timeline, positions) in all {
             for shard in Shard::all(facts.shard_count) {
                 let name = TimelineName { tenant: facts.id, timeline, shard };
-                shares.push(bytes_stored_for(&self.objects, name, positions));
+                shares.push(bytes_stored_for(
+                    &self.objects,
+                    name,
+                    positions,
+                    limit / SAMPLES_PER_LIMIT,
+                ));
             }
         }
         let (mut shares, mut bytes) = (stream::iter(shares).buffer_unordered(MANIFESTS_AT_ONCE), 0);
@@ -136,24 +157,5 @@ impl StorageLimits {
             }
         }
         Ok(bytes)
-    }
-
-    async fn production(&self, facts: &TenantFacts) -> Result<Production> {
-        let mut branches = self.rows.scan(Branch::of(facts.id));
-        let mut production = Production::default();
-        while let Some(branch) = branches.try_next().await? {
-            if branch.is_production()
-                && let Some(own) = self.rows.get(&Timeline::at(branch.timeline_ref())).await?
-            {
-                production.positions.entry(own.id).or_default().insert(Lsn::MAX);
-                for timeline in self.history.ancestry(&own).await?.timelines() {
-                    production.ended.extend(timeline.is_ended.then(|| timeline.id.to_string()));
-                    if let Some(parent) = timeline.parent {
-                        production.positions.entry(parent).or_default().insert(timeline.start);
-                    }
-                }
-            }
-        }
-        Ok(production)
     }
 }

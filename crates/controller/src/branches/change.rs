@@ -59,6 +59,7 @@ impl Branches {
                 request.caller.require_access(&branch)?;
                 let orphaned = branch.parent.as_ref().map_or(", and it has no parent", |_| "");
                 check_unprotected(path, &branch, &format!("reset{orphaned}"))?;
+                path.tenant.check_alive(&transaction).await?.check_room_to_reset()?;
                 Box::pin(self.check_replaceable(&branch, &old)).await?;
                 if branch.safeguards.was_protected {
                     self.quota.grant(path.tenant, request.caller).await?;

@@ -59,7 +59,15 @@ pub struct Policy {
     /// Whether `app` is a superuser in new forks.
     #[serde(default)]
     pub fork_superuser: bool,
+    /// As last measured, it stores [`LIMITS_KEPT_MAX`] times its limit. Silt 0.2 drops this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_far_over_limit: bool,
 }
+
+/// Restores and resets work at the storage limit, and each can keep one more state of production.
+/// So production stops once its own former states bring it to this many limits, and resets are
+/// refused once the whole tenant has as much.
+pub const LIMITS_KEPT_MAX: u64 = 4;
 
 /// What runs of `silt tenant sanitize` have left to do. None of them examines a deleted branch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +114,7 @@ impl Default for Policy {
             sanitized: Sanitized::Always,
             sanitizing: Sanitizing::Idle,
             fork_superuser: false,
+            is_far_over_limit: false,
         }
     }
 }
@@ -169,11 +178,20 @@ impl Tenant {
         }
         Err(Error::conflict(format_args!(
             "{} has reached its storage limit of {} MiB, so {}; read-only URLs still work. Delete \
-             branches, or have an operator raise it with `silt tenant update --storage-max`",
+             branches{}, or have an operator raise it with `silt tenant update --storage-max`",
             self.facts.name,
             storage_bytes_max >> 20,
-            overuse.consequence()
+            overuse.consequence(),
+            if is_production { " with --purge, such as those that restores have left" } else { "" }
         )))
+    }
+
+    /// A reset may free space, so it is refused later than a fork.
+    pub fn check_room_to_reset(&self) -> Result<()> {
+        match self.policy.is_far_over_limit {
+            true => self.check_room_to_write(false),
+            false => Ok(()),
+        }
     }
 
     pub fn not_found(name: &str) -> Error {

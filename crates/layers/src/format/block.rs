@@ -99,6 +99,14 @@ impl Block {
         &self.versions
     }
 
+    /// How much of the block, from 0 to 1, the versions at or before `at` take.
+    pub fn share_through(&self, at: Lsn) -> f64 {
+        // An empty value still has a header.
+        let size = |version: &Version| f64::from(version.length) + 1.0;
+        let early: f64 = self.versions.iter().filter(|it| it.position <= at).map(size).sum();
+        early / self.versions.iter().map(size).sum::<f64>().max(1.0)
+    }
+
     /// The versions of one key at or before `at`, newest first.
     pub fn versions_of(&self, key_number: u32, at: Lsn) -> impl Iterator<Item = &Version> {
         let is_due = |version: &Version| (version.key_number, version.position) <= (key_number, at);

@@ -117,10 +117,75 @@ async fn what_a_restore_left_behind_stops_main_only_at_several_times_the_limit()
     shop.cluster.silt(&format!("branch restore shop/main --at {before} --keep-as old")).await;
     assert_only_forks_stop(&shop).await;
 
+    assert_main_stops(&shop, "1MiB").await;
+}
+
+async fn assert_main_stops(shop: &Shop, limit: &str) {
     let url = shop.url("main", None).await.unwrap();
-    shop.cluster.silt("tenant update shop --storage-max 1MiB").await;
+    shop.cluster.silt(&format!("tenant update shop --storage-max {limit}")).await;
     let refusal = eventually("main stops", async || {
         Session::try_connect(&url).await.err().filter(|it| it.contains("no branch may write"))
     });
     refusal.await;
+}
+
+/// Adds `count` times [`NOISE`] to the branch.
+async fn load(shop: &Shop, branch: &str, count: usize) {
+    let session = shop.connect(branch).await;
+    session.execute("create table if not exists noise (bytes bytea)").await;
+    for _ in 0..count {
+        session.execute(NOISE).await;
+    }
+}
+
+#[tokio::test]
+async fn restores_to_one_point_add_up_until_their_keepers_are_purged() {
+    let shop = Shop::start().await;
+    let before = shop.write("main", 0).await;
+    for round in 0..4 {
+        load(&shop, "main", 1).await;
+        shop.api.upload("shop", "main").await.unwrap();
+        shop.fork(&format!("pr-{round}"), "main", None).await.unwrap();
+        let restore = format!("branch restore shop/main --at {before} --keep-as old-{round}");
+        shop.cluster.silt(&restore).await;
+    }
+    let url = shop.url("pr-0", None).await.unwrap();
+    assert_main_stops(&shop, "1MiB").await;
+
+    // Forks keep all those states, but that is no fault of `main`'s.
+    for round in 0..4 {
+        shop.cluster.silt(&format!("branch delete shop/old-{round} --purge")).await;
+    }
+    shop.cluster.silt("tenant update shop --storage-max 1100KiB").await;
+    eventually("only forks are stopped", async || {
+        Session::try_connect(&url).await.err().filter(|it| it.contains("only main and protected"))
+    })
+    .await;
+    shop.write("main", 1).await;
+    assert_fails(shop.api.reset_branch("shop", "pr-0").await, Conflict, "storage limit");
+}
+
+#[tokio::test]
+async fn a_restored_main_is_charged_for_its_part_of_a_layer_that_goes_further() {
+    let shop = Shop::start().await;
+    load(&shop, "main", 3).await;
+    let before = shop.write("main", 0).await;
+    shop.write("main", 1).await;
+    shop.api.upload("shop", "main").await.unwrap();
+    shop.cluster.silt(&format!("branch restore shop/main --at {before}")).await;
+    assert_main_stops(&shop, "4MiB").await;
+}
+
+#[tokio::test]
+async fn the_reset_of_a_protected_branch_s_large_parent_does_not_stop_main() {
+    let shop = Shop::start().await;
+    shop.fork("pr", "main", None).await.unwrap();
+    shop.write("pr", 0).await;
+    shop.fork("demo", "pr", None).await.unwrap();
+    shop.cluster.silt("branch protect shop/demo").await;
+    load(&shop, "pr", 13).await;
+    shop.fork("child", "pr", None).await.unwrap();
+    shop.api.upload("shop", "pr").await.unwrap();
+    shop.cluster.silt("branch reset shop/pr").await;
+    assert_only_forks_stop(&shop).await;
 }
