@@ -167,6 +167,10 @@ impl pages::Service for Scripted {
         Ok(None)
     }
 
+    async fn give_up_after(&self, _: &Principal, _: Subject, _: Lsn) -> Result<()> {
+        Ok(())
+    }
+
     async fn cleanup_progress(&self, _: &Principal, _: Subject) -> Result<pages::CleanupProgress> {
         Ok(pages::CleanupProgress::default())
     }

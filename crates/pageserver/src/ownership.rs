@@ -108,6 +108,10 @@ impl Ownership {
         .await
     }
 
+    pub async fn give_up_after(&self, last_kept: Lsn) -> Result<()> {
+        self.as_owner(|owner| async move { owner.give_up_after(last_kept).await }).await
+    }
+
     /// Returns false if the cleanup is still under way.
     pub async fn clean(&self, retention: &Retention, frees_image: bool) -> Result<bool> {
         let clean = |owner: Owner| async move {

@@ -224,6 +224,17 @@ impl Service for PageServer {
         self.chore(caller, subject, clean).await
     }
 
+    async fn give_up_after(
+        &self,
+        caller: &Principal,
+        subject: Subject,
+        last_kept: Lsn,
+    ) -> Result<()> {
+        let give_up =
+            move |it: Arc<Resident>| async move { it.ownership.give_up_after(last_kept).await };
+        self.chore(caller, subject, give_up).await
+    }
+
     async fn cleanup_progress(
         &self,
         caller: &Principal,

@@ -77,14 +77,24 @@ impl Cleaner {
             passed => passed,
         }?;
         let uploads = self.history.uploads(timeline).await?;
-        let horizon = self.advance_horizon(timeline, &uploads).await?;
+        self.history.drop_if_unclaimed(std::slice::from_ref(timeline)).await?;
+        let is_finished = self.is_finished(timeline, uploads.everywhere()).await?;
+        let horizon = self.advance_horizon(timeline, &uploads, is_finished).await?;
+        let mut last_kept = None;
+        if is_finished
+            && horizon < Lsn::MAX
+            && let Some(last_pin) = self.points_below(timeline.id, Lsn::MAX).await?.pop()
+        {
+            let (timeline, end) = (Timeline { horizon, ..timeline.clone() }, uploads.everywhere());
+            last_kept = Box::pin(self.history.abandon_after(&timeline, last_pin, end)).await?;
+        }
         let retention =
             Retention { horizon, points: self.points_below(timeline.id, horizon).await? };
 
         let summary = Some((horizon, retention.points.len()));
-        let is_news = horizon > timeline.start && uploads.cleaned != summary;
+        let is_news = horizon > timeline.start && uploads.cleaned != summary || last_kept.is_some();
         if uploads.everywhere() > timeline.start && (is_news || is_forced) {
-            self.apply(timeline, &retention).await?;
+            self.apply(timeline, &retention, last_kept).await?;
             self.history.log(timeline).discard_dates(&retention, objects).await?;
             let note = self.rows.transact(|transaction| async move {
                 if let Some(now) = transaction.get(&Uploads::at(timeline.id)).await? {
@@ -97,16 +107,25 @@ impl Cleaner {
         Ok(retention)
     }
 
+    /// Whether the timeline has ended, and has WAL of which all is uploaded.
+    async fn is_finished(&self, timeline: &Timeline, uploaded: Lsn) -> Result<bool> {
+        Ok(timeline.is_ended && uploaded > timeline.start && {
+            let log = self.history.log(timeline);
+            uploaded >= self.history.head_or_write_off(timeline, log.head()).await?
+        })
+    }
+
     /// Raises the catalog's horizon, and returns the one that page servers may act on.
     ///
     /// Ingest reads the state at the position that it has reached. So while any log remains to be
     /// uploaded, all from there on is kept, even if the timeline has lost its name.
-    async fn advance_horizon(&self, timeline: &Timeline, uploads: &Uploads) -> Result<Lsn> {
+    async fn advance_horizon(
+        &self,
+        timeline: &Timeline,
+        uploads: &Uploads,
+        is_finished: bool,
+    ) -> Result<Lsn> {
         let uploaded = uploads.everywhere();
-        let is_finished = timeline.is_ended && uploaded > timeline.start && {
-            let log = self.history.log(timeline);
-            uploaded >= self.history.head_or_write_off(timeline, log.head()).await?
-        };
         let edge = self.rows.clock().ago(window(&self.rows, timeline).await?);
         let horizon = self.horizon_for(timeline, uploads, edge).await?;
         let at = edge.min(uploads.advanced_at);
@@ -202,7 +221,12 @@ impl Cleaner {
         Ok(points)
     }
 
-    async fn apply(&self, timeline: &Timeline, retention: &Retention) -> Result<()> {
+    async fn apply(
+        &self,
+        timeline: &Timeline,
+        retention: &Retention,
+        last_kept: Option<Lsn>,
+    ) -> Result<()> {
         let ancestry = &self.history.ancestry(timeline).await?;
         // Only a tenant that has the shared, empty image can get a second timeline with no parent.
         let frees_image = timeline.parent.is_none()
@@ -214,6 +238,9 @@ impl Cleaner {
         let cleanups = Shard::all(timeline.tenant.shard_count).map(|shard| async move {
             let call = |owner: pages::Client| async move {
                 let owner = owner.with_timeout(CALL_TIMEOUT);
+                if let Some(last_kept) = last_kept {
+                    owner.give_up_after(ancestry.subject(shard), last_kept).await?;
+                }
                 owner.clean(ancestry.subject(shard), retention.clone(), frees_image).await
             };
             while let Some(progress) =

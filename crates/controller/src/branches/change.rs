@@ -20,6 +20,7 @@ use silt_consensus::TermLsn;
 use silt_log_client::Head;
 
 use super::protection::{check_unprotected, renew};
+use super::undelete::queue_cleanups;
 use super::{BranchPath, Branches, delete_branch, name_for_old_state, put_branch, taken};
 use crate::cluster::placement;
 use crate::history::{self, Point};
@@ -147,6 +148,10 @@ impl Branches {
         let end = self.computes.kill_while_sealing(old.id, self.seal(old)).await;
         Box::pin(self.end_sole_writer(branch, old, &end)).await?;
         let (end, key, rows) = (&end.map(|it| it.saved), &branch.key(), self.rows.speculative());
+        let earlier = &match keeps_old_state(branch) {
+            true => Vec::new(),
+            false => Box::pin(self.history.earlier_timelines(branch, old)).await?,
+        };
         let finish = rows.transact(|transaction| async move {
             match tokio::try_join!(transaction.get(key), transaction.prefetch(old.key()))?.0 {
                 Some(now) if now.timeline == branch.timeline && now.change == branch.change => {
@@ -158,12 +163,14 @@ impl Branches {
                         }
                         end => end.clone().context(WAITS)?,
                     };
+                    queue_cleanups(&transaction, earlier);
                     self.move_name(&transaction, now, end).await
                 }
                 _ => Ok(()),
             }
         });
-        finish.await
+        finish.await?;
+        Box::pin(self.history.drop_if_unclaimed(earlier)).await
     }
 
     pub(super) async fn seal(&self, timeline: &Timeline) -> Result<Head> {
@@ -359,22 +366,6 @@ impl Branches {
                 Ok(history::add_fork(transaction, &Point { author, ..point }))
             }
         }
-    }
-
-    async fn open_parent(
-        &self,
-        transaction: &Transaction,
-        path: BranchPath<'_>,
-        branch: &Branch,
-    ) -> Result<(Branch, Timeline)> {
-        let Some((id, name)) = &branch.parent else {
-            return Err(Error::conflict(format_args!("{path} has no parent to be reset to")));
-        };
-        let parent = BranchPath { name, ..path };
-        if transaction.get(&parent.key()).await?.is_none_or(|found| found.id != *id) {
-            return Err(Error::conflict(format_args!("the parent of {path}, {name}, was deleted")));
-        }
-        self.open(transaction, parent).await
     }
 }
 

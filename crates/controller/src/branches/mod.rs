@@ -252,6 +252,22 @@ impl Branches {
         Ok((branch, timeline))
     }
 
+    async fn open_parent(
+        &self,
+        transaction: &Transaction,
+        path: BranchPath<'_>,
+        branch: &Branch,
+    ) -> Result<(Branch, Timeline)> {
+        let Some((id, name)) = &branch.parent else {
+            return Err(Error::conflict(format_args!("{path} has no parent to be reset to")));
+        };
+        let parent = BranchPath { name, ..path };
+        if transaction.get(&parent.key()).await?.is_none_or(|found| found.id != *id) {
+            return Err(Error::conflict(format_args!("the parent of {path}, {name}, was deleted")));
+        }
+        self.open(transaction, parent).await
+    }
+
     /// The branch, once it is in the middle of no change.
     async fn settled(&self, transaction: &Transaction, path: BranchPath<'_>) -> Result<Branch> {
         let branch = transaction.get(&path.key()).await?.ok_or_else(|| path.not_found())?;

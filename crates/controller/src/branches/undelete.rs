@@ -78,7 +78,7 @@ impl Branches {
         let purge = self.rows.transact(|transaction| async move {
             request.caller.reconfirm(&transaction, path.tenant).await?;
             if Receipt::find(&transaction, request).await?.is_some() {
-                return Ok(());
+                return Ok(Vec::new());
             }
             let Some(deleted) = transaction.get(key).await? else {
                 // A forks-only token gets one answer for all that is not its own.
@@ -88,9 +88,9 @@ impl Branches {
                 )));
             };
             transaction.put(&Receipt::new(request));
-            purge(&transaction, &deleted, Some(request.caller)).await
+            self.purge(&transaction, &deleted, Some(request.caller)).await
         });
-        purge.await
+        self.history.drop_if_unclaimed(&purge.await?).await
     }
 
     /// Purges a deleted branch whose time is up. It may since have come back and gone again.
@@ -125,11 +125,11 @@ impl Branches {
     ) -> Result<()> {
         let purge = self.rows.transact(|transaction| async move {
             match transaction.get(key).await?.filter(is_doomed) {
-                Some(deleted) => purge(&transaction, &deleted, None).await,
-                None => Ok(()),
+                Some(deleted) => self.purge(&transaction, &deleted, None).await,
+                None => Ok(Vec::new()),
             }
         });
-        purge.await
+        self.history.drop_if_unclaimed(&purge.await?).await
     }
 
     /// The last branch that was deleted under the name, and has that `id` if one is given.
@@ -144,28 +144,38 @@ impl Branches {
         all.retain(|it| id.is_none_or(|id| id == it.branch.id.to_string()));
         Ok(all.into_iter().max_by_key(|deleted| deleted.deleted_at))
     }
+
+    /// Returns the branch's earlier timelines, whose history another branch may share.
+    async fn purge(
+        &self,
+        transaction: &Transaction,
+        deleted: &DeletedBranch,
+        caller: Option<Caller>,
+    ) -> Result<Vec<Timeline>> {
+        let (branch, mut earlier) = (&deleted.branch, Vec::new());
+        caller.map_or(Ok(()), |caller| caller.require_right_to_purge(branch))?;
+        remove(transaction, deleted);
+        for id in [deleted.sealed, branch.timeline] {
+            // The sealed one has been reclaimed already if nothing was ever written to it.
+            let reference = TimelineRef { tenant: branch.tenant, id };
+            let Some(timeline) = transaction.get(&Timeline::at(reference)).await? else { continue };
+            if id == branch.timeline {
+                let entry = AuditEntry::new(caller, "branch.purge", &branch.name);
+                entry.of(&timeline.tenant).record(transaction);
+                earlier = self.history.earlier_timelines(branch, &timeline).await?;
+            }
+            transaction.put(&Timeline { is_ended: true, horizon: Lsn::MAX, ..timeline });
+            transaction.put(&Work::Reclaim(reference).now());
+        }
+        earlier.retain(|it| it.id != deleted.sealed);
+        queue_cleanups(transaction, &earlier);
+        Ok(earlier)
+    }
 }
 
-async fn purge(
-    transaction: &Transaction,
-    deleted: &DeletedBranch,
-    caller: Option<Caller>,
-) -> Result<()> {
-    let branch = &deleted.branch;
-    caller.map_or(Ok(()), |caller| caller.require_right_to_purge(branch))?;
-    remove(transaction, deleted);
-    for id in [deleted.sealed, branch.timeline] {
-        // The sealed one has been reclaimed already if nothing was ever written to it.
-        let reference = TimelineRef { tenant: branch.tenant, id };
-        let Some(timeline) = transaction.get(&Timeline::at(reference)).await? else { continue };
-        if id == branch.timeline {
-            let entry = AuditEntry::new(caller, "branch.purge", &branch.name);
-            entry.of(&timeline.tenant).record(transaction);
-        }
-        transaction.put(&Timeline { is_ended: true, horizon: Lsn::MAX, ..timeline });
-        transaction.put(&Work::Reclaim(reference).now());
-    }
-    Ok(())
+/// A cleanup drops a history that nobody claims, should the purge be cut short before it does.
+pub(super) fn queue_cleanups(transaction: &Transaction, timelines: &[Timeline]) {
+    timelines.iter().for_each(|it| transaction.put(&Work::Reclaim(it.reference()).now()));
 }
 
 fn remove(transaction: &Transaction, deleted: &DeletedBranch) {

@@ -1,5 +1,6 @@
 //! A timeline's past: its lineage, its head, the moments that users name, and the pins on them.
 
+mod abandoned;
 mod ancestry;
 mod dates;
 mod gaps;
@@ -296,6 +297,10 @@ impl History {
     /// The record's end that `moment` names, at or before `saved`. Only ingest knows which records
     /// are commits, and where those of trimmed WAL end.
     pub async fn locate(&self, timeline: &Timeline, moment: Moment, saved: Lsn) -> Result<Lsn> {
+        let saved = match (moment, timeline.abandoned) {
+            (Moment::LastCommit, Some(it)) if saved < it.next_commit => saved.min(it.after),
+            _ => saved,
+        };
         let first = Shard { number: 0, count: timeline.tenant.shard_count };
         let ancestry = &self.ancestry(timeline).await?;
         let resolve =

@@ -24,6 +24,14 @@ impl fmt::Display for TimelineRef {
     }
 }
 
+/// The last part of a timeline's history, once nobody can read it any more.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Abandoned {
+    pub after: Lsn,
+    /// The end of its first commit, or [`Lsn::MAX`]. The times before that still mean the state at `after`.
+    pub next_commit: Lsn,
+}
+
 /// The row exists for as long as anyone can read the timeline. Its log may go once the row has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Timeline {
@@ -41,6 +49,9 @@ pub struct Timeline {
     /// It has lost its name, so it lives only while it is pinned. Its log is sealed, or written
     /// off, or a [`super::Work::Seal`] is queued.
     pub is_ended: bool,
+    /// Only an ended timeline has one, which only grows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub abandoned: Option<Abandoned>,
     /// The WAL through `start` was saved by then. `None` if Silt 0.1 made the timeline.
     pub created_at: Option<Timestamp>,
     /// Set while a lost catalog may have changed `membership`. That used only lower generations.
@@ -89,6 +100,7 @@ impl Timeline {
             membership: None,
             horizon: start,
             is_ended: false,
+            abandoned: None,
             created_at: Some(Timestamp::now()).filter(|_| !planted::is_on("rows-of-0.1")),
             unverified_generation: None,
             lost_readers: Vec::new(),

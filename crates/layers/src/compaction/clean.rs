@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use silt_base::{Error, ErrorKind, KeyRange, Result, Retention, planted};
+use silt_base::{Error, ErrorKind, KeyRange, Lsn, Result, Retention, planted};
 use tokio::task::AbortHandle;
 
 use super::fold::Fold;
@@ -21,6 +21,7 @@ use super::thin::Readers;
 use crate::Owner;
 use crate::format::Survey;
 use crate::metrics::METRICS;
+use crate::timeline::Snapshot;
 
 /// What a shard's manifest listed before and after a cleanup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +88,26 @@ impl Owner {
             begun[place].outcome.clone()
         };
         tokio::time::timeout(patience, outcome).await.ok().transpose()
+    }
+
+    /// Refuses reads after `last_kept` for good, and has the next cleanup drop the versions there.
+    /// Nothing can be ingested afterwards.
+    pub async fn give_up_after(&self, last_kept: Lsn) -> Result<()> {
+        let is_news = |snapshot: &Snapshot| snapshot.last_kept.is_none_or(|it| it > last_kept);
+        if is_news(&*self.snapshot()?) {
+            self.upload().await?;
+            // A cleanup under way would record surveys that know nothing of this.
+            let _running = self.ownership.cleanups.running.lock().await;
+            self.update(|snapshot| {
+                if is_news(snapshot) {
+                    let bytes = self.core.shared.tuning.section_bytes();
+                    snapshot.surveys =
+                        sections::with_garbage_after(snapshot, last_kept, bytes).into();
+                    snapshot.last_kept = Some(last_kept);
+                }
+            })?;
+        }
+        self.upload().await.map(drop)
     }
 
     /// All zero unless a cleanup is under way.
@@ -201,20 +222,21 @@ impl Owner {
     fn readers(&self, input: &Claimed, is_whole: bool, skips_a_point: bool) -> Result<Readers> {
         let (snapshot, (_, upto)) = (self.snapshot()?, input.span());
         let upto = if is_whole { upto.max(snapshot.folded_upto) } else { upto };
-        let mut readers = Readers::new(&snapshot.kept, upto);
+        let mut readers = Readers::new(&snapshot.kept, snapshot.last_kept, upto);
         if skips_a_point && readers.points.len() > 1 {
             readers.points.remove(0);
         }
         Ok(readers)
     }
 
-    /// Claims every run that begins below the horizon, waiting for merges under way.
+    /// Claims every run that begins below the horizon, or all if the end is given up. It waits for merges under way.
     async fn claim_history(&self) -> Result<Option<Claimed>> {
         let (mut runs, mut claims) = (Vec::new(), Vec::new());
         let upto = self.snapshot()?.stored_upto;
         loop {
             let snapshot = self.snapshot()?;
-            let end = snapshot.kept.horizon.min(upto);
+            let end =
+                if snapshot.last_kept.is_some() { upto } else { snapshot.kept.horizon.min(upto) };
             let Some(run) = snapshot.stored.get(runs.len()).filter(|run| run.after < end).cloned()
             else {
                 return Ok((!runs.is_empty()).then_some(Claimed { runs, _claims: claims }));

@@ -13,6 +13,7 @@ use super::thin::Readers;
 use crate::Owner;
 use crate::format::{LayerRecord, Survey, Surveys};
 use crate::sorted_run::SortedRun;
+use crate::timeline::Snapshot;
 
 const ESTIMATES_AT_ONCE: usize = 8;
 /// Every manifest holds every survey, so a survey names only about this many positions.
@@ -44,8 +45,19 @@ pub async fn plan(owner: &Owner, history: &Claimed, readers: &Readers) -> Result
     Ok(due.into_iter().map(section).collect())
 }
 
+/// The surveys of `snapshot`, with each layer that has a version after `position` taken for garbage.
+pub fn with_garbage_after(snapshot: &Snapshot, position: Lsn, section_bytes: u64) -> Surveys {
+    let sections = resize(&snapshot.surveys, &snapshot.stored, section_bytes).into_iter();
+    let late = |layer: &LayerRecord| if layer.newest > position { layer.raw_bytes } else { 0 };
+    let add = |(keys, survey): (KeyRange, Survey)| {
+        let garbage = survey.garbage + weigh(&snapshot.stored, &keys, late);
+        (*keys.end(), Survey { garbage, ..survey })
+    };
+    sections.map(add).collect()
+}
+
 /// Sums over the layers that end in `keys`, so that each counts for one section.
-fn weigh(runs: &[Arc<SortedRun>], keys: &KeyRange, size: fn(&LayerRecord) -> u64) -> u64 {
+fn weigh(runs: &[Arc<SortedRun>], keys: &KeyRange, size: impl Fn(&LayerRecord) -> u64) -> u64 {
     let layers = runs.iter().flat_map(|run| run.layers_in(keys.clone()));
     layers.filter(|layer| layer.record.last <= *keys.end()).map(|layer| size(&layer.record)).sum()
 }

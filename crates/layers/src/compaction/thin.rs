@@ -27,13 +27,15 @@ pub struct Readers {
     pub points: Vec<Lsn>,
     /// Whether the last point is the horizon, so that all after it is kept too.
     pub has_horizon: bool,
+    /// Nothing after this is read, whatever the horizon.
+    last_kept: Lsn,
     /// Where the runs end.
     pub upto: Lsn,
 }
 
 impl Readers {
     /// For runs that end at `upto`. Whatever is kept beyond that needs the state at `upto`.
-    pub fn new(kept: &Retention, upto: Lsn) -> Self {
+    pub fn new(kept: &Retention, last_kept: Option<Lsn>, upto: Lsn) -> Self {
         let has_horizon = kept.horizon != Lsn::MAX || kept.points.last() > Some(&upto);
         let mut points = kept.points.clone();
         if has_horizon {
@@ -41,7 +43,12 @@ impl Readers {
             points.retain(|point| *point < horizon);
             points.push(horizon);
         }
-        Self { points, has_horizon, upto }
+        Self { points, has_horizon, last_kept: last_kept.unwrap_or(Lsn::MAX), upto }
+    }
+
+    /// Whether `position`, which is after every point, is kept.
+    fn keep_late(&self, position: Lsn) -> bool {
+        self.has_horizon && position <= self.last_kept
     }
 
     /// The position up to which versions can be dropped.
@@ -116,7 +123,7 @@ impl<'a> Thinned<'a> {
             }
             _ => {
                 let entry = self.advance().await?;
-                kept.extend(entry.filter(|_| is_ours && self.readers.has_horizon));
+                kept.extend(entry.filter(|_| is_ours && self.readers.keep_late(position)));
             }
         }
         Ok(true)
@@ -199,7 +206,7 @@ pub async fn thin_erasures(
     while let Some(erasure) = erasures.next() {
         let span = readers.span_of(erasure.position);
         let is_needed = match readers.points.get(span) {
-            None => readers.has_horizon,
+            None => readers.keep_late(erasure.position),
             Some(_) if erasures.peek().map(place) == Some(place(&erasure)) => false,
             Some(_) => span > 0 || !is_whole || may_inherit(core, erasure.range()).await,
         };

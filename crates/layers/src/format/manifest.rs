@@ -14,6 +14,8 @@ use super::{Extent, deserialize, serialize, unseal, with_checksum, with_version}
 
 /// Version 1 had one survey for all keys, and ended there.
 const VERSION: u8 = 2;
+/// Adds `last_kept`, and is used only if that is set. A reader that overlooked it would give stale values.
+const VERSION_WITH_END: u8 = 3;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -32,6 +34,9 @@ pub struct Manifest {
     /// The bounds of the layers that an image has lost. Its `kept` has the positions of its timeline
     /// at which they are erased.
     pub freed: KeySet,
+    /// Later versions may be gone, whatever `kept` says.
+    #[serde(skip)]
+    pub last_kept: Option<Lsn>,
 }
 
 /// By the last key of their sections. Each section begins after the one before.
@@ -89,15 +94,27 @@ pub struct Survey {
 
 impl Manifest {
     pub fn encode(&self, place: &Path) -> Vec<u8> {
-        with_checksum(with_version(VERSION, &seal::append(place, serialize(self))))
+        let (version, fields) = self.fields();
+        with_checksum(with_version(version, &seal::append(place, fields)))
+    }
+
+    fn fields(&self) -> (u8, Vec<u8>) {
+        match self.last_kept {
+            None => (VERSION, serialize(self)),
+            Some(last_kept) => (VERSION_WITH_END, serialize(&(self, last_kept))),
+        }
     }
 
     pub fn is_same_as(&self, other: &Self) -> bool {
-        serialize(self) == serialize(other)
+        self.fields() == other.fields()
     }
 
     pub fn decode(place: &Path, bytes: &[u8]) -> Result<Self> {
-        let (version, serialized) = unseal(VERSION, bytes)?;
+        let (version, serialized) = unseal(VERSION_WITH_END, bytes)?;
+        if version == VERSION_WITH_END {
+            let (manifest, last_kept) = deserialize(seal::strip(place, &serialized)?)?;
+            return Ok(Self { last_kept: Some(last_kept), ..manifest });
+        }
         if version == VERSION {
             let (manifest, rest) =
                 postcard::take_from_bytes(&serialized).map_err(Error::damaged)?;
@@ -177,8 +194,8 @@ mod tests {
             assert!(Manifest::decode(place, &encoded[..index]).is_err());
         }
         let mut future = encoded[..encoded.len() - 4].to_vec();
-        future[0] = 3;
+        future[0] = 4;
         future.extend(checksum(&future).to_le_bytes());
-        assert!(Manifest::decode(place, &future).unwrap_err().to_string().contains("format 3"));
+        assert!(Manifest::decode(place, &future).unwrap_err().to_string().contains("format 4"));
     }
 }

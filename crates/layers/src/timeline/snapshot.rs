@@ -32,10 +32,11 @@ pub struct Snapshot {
     pub open: Arc<Memtable>,
     /// Only shrinks, while the stored runs descend from one manifest.
     pub kept: Arc<Retention>,
-    /// These three are as in [`Manifest`].
+    /// These four are as in [`Manifest`].
     pub surveys: Arc<Surveys>,
     pub folded_upto: Lsn,
     pub freed: Arc<KeySet>,
+    pub last_kept: Option<Lsn>,
     /// The manifest that was last adopted or written.
     pub manifest: Option<ManifestName>,
     pub ownership: Option<Arc<Ownership>>,
@@ -74,6 +75,7 @@ impl Snapshot {
             surveys: Arc::new(manifest.surveys),
             folded_upto: manifest.folded_upto,
             freed: Arc::new(manifest.freed),
+            last_kept: manifest.last_kept,
             manifest: name,
             ownership: None,
         })
@@ -88,6 +90,7 @@ impl Snapshot {
             surveys: Surveys::clone(&self.surveys),
             folded_upto: self.folded_upto,
             freed: KeySet::clone(&self.freed),
+            last_kept: self.last_kept,
         }
     }
 
@@ -131,6 +134,11 @@ impl Snapshot {
             return Err(Error::not_kept(format_args!(
                 "position {at} of {home} is no longer kept: {}",
                 describe(&self.kept)
+            )));
+        }
+        if let Some(last) = self.last_kept.filter(|last| at > *last) {
+            return Err(Error::not_kept(format_args!(
+                "position {at} of {home} is no longer kept: all after {last} was purged"
             )));
         }
         if core.parent.is_some() && at > self.open.after && at > self.open.ingested() {

@@ -105,6 +105,28 @@ async fn a_deleted_parent_keeps_only_what_a_child_reads_though_nobody_has_it_ope
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_end_that_is_given_up_is_freed_and_refused_and_all_before_it_stays() {
+    let world = World::new().await;
+    let node = world.node();
+    let timeline = node.root(name(1)).await;
+    let first = write_pages(&timeline, 0..50, 1).await;
+    let last = write_pages(&timeline, 0..50, 2).await;
+    let head = write_pages(&timeline, 0..600, 3).await;
+    node.own(&timeline).await.give_up_after(last).await.unwrap();
+
+    let successor = world.node();
+    let reopened = successor.root(name(1)).await;
+    let all = Retention { horizon: START, points: vec![] };
+    successor.own(&reopened).await.clean(&all).await.unwrap();
+    assert!(world.stored_bytes(name(1)).await < 130 * PAGE_BYTES as u64);
+    for timeline in [timeline, reopened, world.node().root(name(1)).await] {
+        assert_pages(&timeline, 0..50, 1, first).await;
+        assert_pages(&timeline, 0..50, 2, last).await;
+        assert_eq!(timeline.get(key(0), head).await.unwrap_err().kind(), ErrorKind::NotKept);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn erased_keys_are_freed_and_inherited_ones_stay_hidden() {
     let world = World::with_image([(key(5), noise(0, 9))]).await;
     let node = world.node();

@@ -239,4 +239,8 @@ crate::service! {
     /// Uploads the ingested WAL that no acceptor shows, where it owns the shard. After a short wait
     /// it answers with what is left, and goes on.
     fn save_last_copies() -> LastCopies;
+
+    /// Has the owner refuse the LSNs after `last_kept` for good, so that `clean` drops their versions.
+    /// All the timeline's WAL must be uploaded. It needs `ClusterVersion::RECORDED_ENDINGS`.
+    fn give_up_after(subject: Subject, last_kept: Lsn) -> ();
 }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::Duration;
 
-use silt_api::{At, CreateTenant, RestoreBranch, Timestamp, UpdateTenant};
+use silt_api::{At, CreateBranch, CreateTenant, RestoreBranch, Timestamp, UpdateTenant};
 use silt_base::ErrorKind::{Damaged, Invalid, NotKept};
 use silt_testkit::{Cluster, Session, until};
 
@@ -203,4 +204,71 @@ async fn an_owner_that_cannot_see_the_manifest_does_not_take_the_layers_for_orph
     assert_eq!(BTreeSet::from_iter(shop.objects()), BTreeSet::from_iter(stored));
     shop.api.cleanup("shop", "main").await.unwrap();
     assert_eq!(shop.steps("main").await, "1");
+}
+
+#[tokio::test]
+async fn a_restored_branch_s_past_goes_with_the_last_branch_that_had_it() {
+    let shop = Shop::start().await;
+    shop.fork("parent", "main", None).await.unwrap();
+    let secret = shop.write("parent", 1).await;
+    shop.connect("parent").await.execute("delete from steps").await;
+    let masked = shop.write("parent", 2).await;
+    shop.fork("child", "parent", None).await.unwrap();
+    shop.fork("grandchild", "child", None).await.unwrap();
+    for command in ["protect", "unprotect"] {
+        shop.cluster.silt(&format!("branch {command} shop/parent")).await;
+    }
+    shop.cluster.silt(&format!("branch restore shop/parent --at {masked} --keep-as kept")).await;
+    shop.cluster.silt("branch delete shop/kept").await;
+    shop.cluster.silt("branch delete shop/parent --purge").await;
+    shop.api.cleanup("shop", "child").await.unwrap();
+    shop.cluster.silt("branch undelete shop/kept").await;
+    assert_eq!(shop.steps_at("kept", secret).await, "1");
+
+    shop.cluster.silt("branch delete shop/kept --purge").await;
+    assert_fails(shop.fork("spy", "grandchild", Some(secret)).await, NotKept, "not kept");
+    assert_eq!(shop.steps("grandchild").await, "2");
+}
+
+#[tokio::test]
+async fn purging_a_restore_s_keeper_frees_what_only_it_read_and_leaves_the_shared_past() {
+    let tenant = CreateTenant { shards: Some(2), ..CreateTenant::named("shop") };
+    let shop = Shop::start_with(Cluster::builder(), tenant).await;
+    let first = shop.write("main", 1).await;
+    let second = shop.write("main", 2).await;
+    let writer = shop.connect("main").await;
+    writer.execute("begin").await;
+    writer
+        .execute("create table big as select gen_random_uuid() from generate_series(1, 3e5)")
+        .await;
+    let moment = async || {
+        tokio::time::sleep(Duration::from_millis(600)).await;
+        let now = Timestamp::now();
+        tokio::time::sleep(Duration::from_millis(600)).await;
+        Some(At::Time(now))
+    };
+    let during_the_load = moment().await;
+    writer.execute("insert into steps values (3); commit").await;
+    let after_the_load = moment().await;
+    shop.cluster.silt(&format!("branch restore shop/main --at {second} --keep-as old")).await;
+    shop.api.cleanup("shop", "main").await.unwrap();
+    assert_eq!(shop.steps("old").await, "1,2,3");
+    let size = |path: &String| std::fs::metadata(path).map_or(0, |it| it.len());
+    let stored = || shop.objects().iter().map(size).sum::<u64>();
+    let full = stored();
+
+    shop.cluster.silt("branch delete shop/old --purge").await;
+    until("the load is freed", async || {
+        shop.api.cleanup("shop", "main").await.unwrap();
+        stored() < full / 2
+    })
+    .await;
+    shop.cool(&["main"]).await;
+    assert_eq!(shop.steps("main").await, "1,2");
+    assert_eq!(shop.steps_at("main", first).await, "1");
+    let fork = |at| CreateBranch { at, ..CreateBranch::fork("then", "main") };
+    assert_fails(shop.api.create_branch("shop", &fork(after_the_load)).await, NotKept, "deleted");
+    shop.api.create_branch("shop", &fork(during_the_load)).await.unwrap();
+    assert_eq!(shop.steps("then").await, "1,2");
+    assert_eq!(shop.api.scrub("shop").await.unwrap().problems, [""; 0]);
 }
