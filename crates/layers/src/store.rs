@@ -96,16 +96,20 @@ impl Store {
     ///
     /// Each call makes a separate handle with a memtable of its own, so keep one for each name.
     pub async fn timeline(&self, name: TimelineName, origin: Origin) -> Result<Timeline> {
-        self.timeline_beside(name, async { Ok(origin) }).await
+        self.timeline_beside(name, async { Ok(origin) }, async { false }).await
     }
 
     /// As [`Self::timeline`], but fetches the manifest while `origin` is still being opened.
+    ///
+    /// If `log_suffices` comes true while object storage gives no answer, the timeline starts at its
+    /// fork, as a reader that had opened it before any upload.
     pub async fn timeline_beside(
         &self,
         name: TimelineName,
         origin: impl Future<Output = Result<Origin>>,
+        log_suffices: impl Future<Output = bool>,
     ) -> Result<Timeline> {
-        Timeline::open(self.0.clone(), name, origin).await
+        Timeline::open(self.0.clone(), name, origin, log_suffices).await
     }
 
     /// As [`crate::scrub_timeline`], but in turns with this store's other work.

@@ -43,6 +43,18 @@ impl RunPrefix {
 }
 
 impl Log {
+    /// Whether some acceptor has WAL of the timeline, and has trimmed none.
+    pub async fn is_held_from_start(&self) -> bool {
+        let Some(membership) = self.membership() else { return false };
+        let mut replies = self.poll_everyone(&membership);
+        while let Some(reply) = replies.next().await {
+            if reply.is_some_and(|it| (it.status.trimmed..it.status.end).contains(&self.start())) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// `None` once a quorum has failed to tell, as when it has trimmed `lsn` or not seen it committed.
     pub async fn run_up_to(&self, lsn: Lsn) -> Option<RunPrefix> {
         let membership = self.membership().filter(|_| lsn < Lsn::MAX)?;

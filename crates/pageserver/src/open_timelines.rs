@@ -26,6 +26,8 @@ use crate::tenants::{Tenant, Tenants};
 
 /// How many timelines of a lineage fetch their manifests side by side.
 const OPENS_AT_ONCE: usize = 16;
+/// After this long, a timeline whose WAL is all on the acceptors opens without object storage.
+const MANIFEST_PATIENCE: Duration = Duration::from_secs(1);
 /// How long an idle timeline stays for what may be the last copy of its WAL. It may have been deleted.
 const LAST_COPY_KEPT_FOR: Duration = Duration::from_hours(24);
 /// How long another copy is relied on once it was found.
@@ -264,7 +266,12 @@ impl OpenTimelines {
                 None => Origin::Image(self.store.image(target.lineage().image).await?),
             })
         };
-        let open = self.store.timeline_beside(target.name_of(timeline), origin);
+        let log_suffices = Box::pin(async {
+            tokio::time::sleep(MANIFEST_PATIENCE).await;
+            let log = self.pool.acceptors.log(target.lineage().tenant, timeline);
+            waits::uncounted(log.is_held_from_start()).await
+        });
+        let open = self.store.timeline_beside(target.name_of(timeline), origin, log_suffices);
         let (layers, opening) = waits::apart(open).await;
         let layers = layers?;
         tracing::debug!(timeline = %timeline.id, ingested = %layers.ingested(), "opened");

@@ -17,10 +17,12 @@ mod reload;
 mod resident;
 mod snapshot;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
+use futures::future::{Either, select, try_join};
 use parking_lot::RwLock;
 use silt_base::{Change, Error, Generation, Key, KeyRange, KeySet, Lsn, Result, Shard, TenantId};
 use silt_objects::Objects;
@@ -91,18 +93,27 @@ impl Timeline {
         shared: Arc<Shared>,
         name: TimelineName,
         origin: impl Future<Output = Result<Origin>>,
+        log_suffices: impl Future<Output = bool>,
     ) -> Result<Self> {
         let home = Home::Timeline(name);
         let fetch = || home.newest_manifest(&shared.objects, None);
-        let remembered = shared.residency.last_manifest(home);
-        let may_be_behind = remembered.is_some();
         let manifest = Box::pin(async {
-            match remembered {
-                Some(last) => Ok(last),
-                None => Ok(Arc::new(shared.manifest_hedge.race(fetch(), fetch()).await?.into())),
+            if let Some(remembered) = shared.residency.last_manifest(home) {
+                return Ok((remembered, true));
             }
+            let (fetched, log_suffices) =
+                (pin!(shared.manifest_hedge.race(fetch(), fetch())), pin!(log_suffices));
+            let newest = match select(fetched, log_suffices).await {
+                Either::Left((Err(error), suffices)) if error.is_retryable() => {
+                    return suffices.await.then(|| (Arc::default(), true)).ok_or(error);
+                }
+                Either::Right((true, _)) => return Ok((Arc::default(), true)),
+                Either::Left((fetched, _)) => fetched?,
+                Either::Right((false, fetched)) => fetched.await?,
+            };
+            Ok((Arc::new(newest.into()), false))
         });
-        let (origin, manifest) = futures::future::try_join(origin, manifest).await?;
+        let (origin, (manifest, may_be_behind)) = try_join(origin, manifest).await?;
         let (start, parent) = match origin {
             Origin::Image(image) => (image.position(), image.0),
             Origin::Fork { parent, at } if parent.name.shard == name.shard => (at, parent.core),

@@ -33,7 +33,7 @@ fn distant_node(world: &World, disk_cache_bytes: u64) -> Node {
 
 async fn open(node: &Node) -> Timeline {
     let image = async { node.store.image(IMAGE).await.map(Origin::Image) };
-    let timeline = node.store.timeline_beside(name(1), image).await.unwrap();
+    let timeline = node.store.timeline_beside(name(1), image, async { false }).await.unwrap();
     timeline.prefetch();
     timeline
 }

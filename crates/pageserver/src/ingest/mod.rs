@@ -23,7 +23,7 @@ use tokio::task::JoinHandle;
 /// Threads for background work, so that none of it delays a read, and where it finds the log.
 pub(crate) struct IngestPool {
     threads: Handle,
-    acceptors: Acceptors,
+    pub acceptors: Acceptors,
     control: control::Client,
     pub objects: Objects,
 }

@@ -165,3 +165,25 @@ async fn a_start_has_the_standby_read_no_manifest_of_other_branches() {
     cluster.silt("tenant warm shop").await;
     assert_eq!(copies(&cluster).await[1].state, ResidencyState::Resident);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_written_fork_starts_again_and_is_forked_while_s3_hangs() {
+    let builder = builder().distributed().setting("SILT_LOG_UPLOAD_AGE", "1h");
+    let mut cluster = builder.arguments("--pageservers 1").start().await;
+    create_sleeper(&cluster, "shop", 10).await;
+    cluster.silt("tenant warm shop").await;
+    let is_resident = async || copies(&cluster).await[0].state == ResidencyState::Resident;
+    until("it is resident", is_resident).await;
+    cluster.silt("branch create shop/pr").await;
+    let session = cluster.connect("shop/pr").await;
+
+    let hung = cluster.s3().hang();
+    session.execute("create table marks as select 7 as mark").await;
+    cluster.silt("compute stop shop/pr").await;
+    cluster.silt("branch create shop/test --from pr").await;
+    for branch in ["shop/pr", "shop/test"] {
+        assert_eq!(cluster.connect(branch).await.value("table marks").await, "7");
+    }
+    drop(hung);
+    cluster.s3().resume();
+}
