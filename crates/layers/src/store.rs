@@ -18,9 +18,11 @@ use crate::{Image, Options, Origin, Timeline, TimelineName, Tuning};
 
 /// Prefetch requests under way, of up to 2 MiB each. One tenant gets half of them.
 const PREFETCHES_AT_ONCE: usize = 32;
-/// Each upload, and each key range that is being merged, holds a layer in memory.
+/// Each upload holds a layer in memory.
 const UPLOADS_AT_ONCE: usize = 8;
-const MERGES_AT_ONCE: usize = 16;
+/// Each key range that is being rewritten holds a layer, and about as much again of its input: 256 MiB in all.
+const MERGES_AT_ONCE: usize = 8;
+const MERGES_PER_TENANT: usize = 6;
 const MANIFESTS_AT_ONCE: usize = 16;
 
 /// Opens timelines and images. It keeps nothing of one that nobody holds.
@@ -69,7 +71,7 @@ impl Store {
             local_turns: Turns::new(options.background_threads / 2),
             draft_turns: Turns::new(options.background_threads),
             upload_turns: Turns::new(UPLOADS_AT_ONCE),
-            merge_turns: Turns::new(MERGES_AT_ONCE),
+            merge_turns: Turns::with_share(MERGES_AT_ONCE, MERGES_PER_TENANT),
             prefetch_turns: Turns::new(PREFETCHES_AT_ONCE),
             manifest_hedge: Hedge::default(),
             images: Mutex::default(),

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use silt_base::TenantId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Work queues first for its tenant's share, half of the places, and only then for a place. So a
+/// Work queues first for its tenant's share, by default half, and only then for a place. So a
 /// tenant with a thousand jobs is ahead of another's by a few at most. Long jobs queue again after
 /// every layer or key range.
 pub struct Turns {
@@ -24,7 +24,12 @@ pub struct Turn {
 impl Turns {
     pub fn new(places: usize) -> Self {
         let places = places.max(2);
-        Self { places: Semaphore::new(places).into(), share: places / 2, shares: Mutex::default() }
+        Self::with_share(places, places / 2)
+    }
+
+    pub fn with_share(places: usize, share: usize) -> Self {
+        assert!((1..places).contains(&share), "one tenant must leave a place for the others");
+        Self { places: Semaphore::new(places).into(), share, shares: Mutex::default() }
     }
 
     /// How many turns one tenant can have at once.

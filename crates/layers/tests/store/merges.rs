@@ -5,8 +5,8 @@ use std::ops::Range;
 use object_store::ObjectStoreExt;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use silt_base::{Change, Lsn};
-use silt_layers::{Options, Owner, Timeline};
+use silt_base::{Change, Lsn, TenantId};
+use silt_layers::{Options, Owner, Timeline, TimelineName};
 use tokio::time::{Duration, Instant, sleep};
 
 use crate::damage::scribble;
@@ -179,4 +179,28 @@ async fn ingest_that_outruns_object_storage_is_slowed_and_never_stands_still() {
     }
     assert!(load.timeline.backlog().runs > 30, "object storage kept up");
     assert_pages(&load.timeline, 100_000..110_000, 0, load.timeline.ingested()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_merges_of_many_tenants_together_hold_only_eight_layers() {
+    let node = World::new().await.node_with(0, |options| options.tuning.memtable_bytes = 64 << 20);
+    let mut tenants = Vec::new();
+    for number in 1..=4 {
+        let timeline = node.root(TimelineName { tenant: TenantId(number), ..name(number) }).await;
+        let owner = node.own(&timeline).await;
+        for seed in 0..6 {
+            owner.upload().await.unwrap();
+            write_pages(&timeline, 0..PAGES + 10 * seed as u32, seed).await;
+        }
+        tenants.push((timeline, owner));
+    }
+    node.link.faults.lock().delay_min_ms = ROUND_TRIP_MS / 2;
+    futures::future::try_join_all(tenants.iter().map(|(_, owner)| owner.upload())).await.unwrap();
+    let (mut most, began) = (0, Instant::now());
+    while tenants.iter().any(|(timeline, _)| timeline.backlog().runs > 1) {
+        assert!(began.elapsed() < Duration::from_secs(60), "the merges do not end");
+        most = most.max(std::sync::Arc::strong_count(&node.link.faults.lock().putting) - 1);
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert!((1..=8).contains(&most), "{most} layers were being put at once");
 }

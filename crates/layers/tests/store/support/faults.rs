@@ -36,6 +36,8 @@ pub struct Faults {
     pub gets: u64,
     pub lists: u64,
     pub puts: u64,
+    /// Each put of a layer that is under way holds a clone.
+    pub putting: Arc<()>,
     random: ChaCha8Rng,
 }
 
@@ -50,6 +52,7 @@ impl Link {
             gets: 0,
             lists: 0,
             puts: 0,
+            putting: Arc::default(),
             random: ChaCha8Rng::seed_from_u64(seed),
         };
         Self { objects, faults: Arc::new(Mutex::new(faults)) }
@@ -94,6 +97,8 @@ fn unused<T>() -> Result<T> {
 impl ObjectStore for Link {
     async fn put_opts(&self, path: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
         self.faults.lock().puts += 1;
+        let _putting =
+            path.as_ref().contains("/layers/").then(|| self.faults.lock().putting.clone());
         if self.faults.lock().is_read_only {
             return Err(Error::Generic { store: "test", source: "it is read-only".into() });
         }
