@@ -28,6 +28,12 @@ impl Memory {
         })
     }
 
+    /// What the page cache's indexes may take.
+    pub fn for_page_indexes(self) -> u64 {
+        const INDEX_PART: u64 = 8;
+        if self.total == 0 { u64::MAX } else { self.total / INDEX_PART }
+    }
+
     pub fn count_as_free(&mut self, bytes: u64) {
         self.available = self.available.saturating_add(bytes);
     }

@@ -22,7 +22,7 @@ use crate::pacing::{FilledCache, Turns};
 use crate::profile::ReadProfile;
 use crate::timeline::{self, Budget, INDEX_EXTENSION, SLOTS_EXTENSION, TimelineCache};
 use crate::usage::{self, Class, Counts, Group, Usage};
-use crate::versions::Knowledge;
+use crate::versions::{INDEX_BYTES_PER_PAGE, Knowledge};
 
 const TIMELINES_MAX: usize = 50_000;
 /// Beyond these, open caches that are not in use are closed. Each has a descriptor.
@@ -79,8 +79,10 @@ struct Summary {
 
 impl PageCaches {
     /// Takes up the caches that an earlier run left in `directory`. Together they take at most
-    /// `bytes_max`, and half of what the file system could give them.
-    pub fn open(directory: PathBuf, bytes_max: u64) -> Result<Arc<Self>> {
+    /// `bytes_max`, and half of what the file system could give them. They hold no more pages than
+    /// indexes of `memory_max` bytes can list.
+    pub fn open(directory: PathBuf, bytes_max: u64, memory_max: u64) -> Result<Arc<Self>> {
+        let bytes_max = (bytes_max / PAGE).min(memory_max / INDEX_BYTES_PER_PAGE as u64) * PAGE;
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&directory);
         made.context(directory.display())?;
         let (budget, mut records) = (Arc::<Budget>::default(), HashMap::new());

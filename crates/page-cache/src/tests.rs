@@ -37,7 +37,7 @@ fn page(block: u32) -> Bytes {
 impl Host {
     fn start(directory: TempDir) -> Self {
         let bytes = u64::from(LIMIT) * PAGE_BYTES as u64;
-        let caches = PageCaches::open(directory.path().into(), bytes).unwrap();
+        let caches = PageCaches::open(directory.path().into(), bytes, u64::MAX).unwrap();
         Self { directory, caches, now: Time(0) }
     }
 
@@ -185,7 +185,7 @@ async fn no_part_of_a_large_index_escapes_eviction() {
     const PAGES: u32 = 4096;
     let mut host = Host::new();
     let bytes = u64::from(PAGES) * PAGE_BYTES as u64;
-    host.caches = PageCaches::open(host.directory.path().into(), bytes).unwrap();
+    host.caches = PageCaches::open(host.directory.path().into(), bytes, u64::MAX).unwrap();
     host.read(1, 0..6 * PAGES).await;
     assert_eq!(host.cached(1, 0..3 * PAGES).await, 0);
 }
@@ -239,4 +239,27 @@ fn the_limit_holds_on_a_file_system_that_cannot_punch_holes() {
     };
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     silt_base::planted::with("holes-cannot-be-punched", || runtime.block_on(read_much));
+}
+
+#[tokio::test]
+async fn the_indexes_of_caches_in_use_stay_within_their_memory() {
+    const MEMORY: usize = 2 << 20;
+    const TIMELINES: u8 = 6;
+    let mut host = Host::new();
+    host.caches = PageCaches::open(host.directory.path().into(), 1 << 30, MEMORY as u64).unwrap();
+    let (mut in_use, empty) = (Vec::new(), host.cache(0).await.cache.index_bytes());
+    for timeline in 0..TIMELINES {
+        let filled = host.cache(timeline).await;
+        for first in (0..6000).step_by(100) {
+            let copy = |block| PageCopy { key: key(block), from: LSN, until: LSN, bytes: page(0) };
+            host.caches.make_room(Counts { all: 100, read: 0 });
+            let fill = Access { at: host.tick(), reader_started: None };
+            assert!(filled.cache.store(&Vec::from_iter((first..first + 100).map(copy)), fill));
+        }
+        in_use.push(filled);
+    }
+    host.caches.trim();
+    let grown: usize = in_use.iter().map(|it| it.cache.index_bytes() - empty).sum();
+    assert!((1..MEMORY).contains(&grown), "the indexes have grown by {grown} bytes");
+    assert_eq!(in_use[5].cache.count(&[key(5999)], LSN), 1);
 }

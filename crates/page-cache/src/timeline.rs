@@ -267,10 +267,11 @@ impl TimelineCache {
         }
     }
 
-    /// Gives the disk of free slots back, and tells the budget of that and of reads since. Returns
+    /// Gives the disk and memory of free slots back, and tells the budget of that and of reads since. Returns
     /// false if the file system refuses. The slots then stay free, and the budget is charged for them.
     pub fn release_disk(&self) -> bool {
         let mut charged = self.writing.lock();
+        self.versions().shrink();
         let free = self.versions().take_free();
         let runs = free.chunk_by(|slot, next| slot + 1 == *next);
         let punched = runs.take_while(|run| self.punch(run)).map(<[u32]>::len).sum();
@@ -332,9 +333,10 @@ impl TimelineCache {
                 .map(move |it| it..usize::min(end, it + CELLS_PER_LOCK))
         };
         for cells in [start..all, 0..start].into_iter().flat_map(stretches) {
-            // The table never shrinks.
             let mut versions = self.versions();
-            if !visit(&mut versions, cells) {
+            // The table may have shrunk.
+            let end = cells.end.min(versions.cells().len());
+            if !visit(&mut versions, cells.start.min(end)..end) {
                 return;
             }
             MutexGuard::unlock_fair(versions);

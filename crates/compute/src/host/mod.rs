@@ -34,6 +34,7 @@ use self::roster::{Entry, Roster};
 use self::server_logs::ServerLogs;
 use crate::compute::{Compute, HostServices};
 use crate::legacy::HostIdentity;
+use crate::memory::Memory;
 use crate::metrics::METRICS;
 use crate::options::Options;
 use crate::postmaster::{Launcher, Spares, Statistics};
@@ -82,7 +83,11 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         lanes: Arc::new(Lanes::separate(options.lanes)),
         services: HostServices {
             identity,
-            page_caches: PageCaches::open(node.dir().join(CACHE_DIRECTORY), options.page_cache)?,
+            page_caches: PageCaches::open(
+                node.dir().join(CACHE_DIRECTORY),
+                options.page_cache,
+                Memory::of_machine().for_page_indexes(),
+            )?,
             scratch_disk: Disk::new(ample, options.scratch_disk.unwrap_or(u64::MAX)),
             options,
             servers: Servers::new(dialer.clone()).with_health(node.health().clone()),

@@ -15,6 +15,7 @@
 //! No invariant concerns what a slot holds: a reader checks that against the checksum.
 
 mod history;
+mod holes;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -29,7 +30,8 @@ use silt_base::{Key, KeyRange, KeySet, Lsn, planted};
 use silt_page_client::WalFingerprint;
 
 use self::history::History;
-pub use self::table::CacheEntry;
+use self::holes::Holes;
+pub use self::table::{CacheEntry, INDEX_BYTES_PER_PAGE};
 use self::table::Table;
 use crate::page::page_key;
 use crate::usage::{Access, Class, Counts, Usage};
@@ -48,7 +50,7 @@ pub struct Versions {
     slots: u32,
     /// These still take disk.
     free: BinaryHeap<Reverse<u32>>,
-    holes: BinaryHeap<Reverse<u32>>,
+    holes: Holes,
 }
 
 /// What a cache knows beside its entries.
@@ -93,7 +95,7 @@ impl Versions {
             }
         }
         let free = (0..slots).filter(|&slot| !is_used[slot as usize]).map(Reverse).collect();
-        Self { table, history, fingerprint, diverged, slots, free, holes: BinaryHeap::new() }
+        Self { table, history, fingerprint, diverged, slots, free, holes: Holes::default() }
     }
 
     /// The entries, among empty cells.
@@ -109,7 +111,7 @@ impl Versions {
     /// The slots that take disk.
     pub fn counts(&self) -> Counts {
         let read = (self.table.len() - self.count(Class::Filled)) as u64;
-        Counts { all: u64::from(self.slots) - self.holes.len() as u64, read }
+        Counts { all: u64::from(self.slots - self.holes.count()), read }
     }
 
     pub fn count(&self, class: Class) -> usize {
@@ -202,8 +204,7 @@ impl Versions {
         if self.free.is_empty() && self.counts().all >= slots_max.into() {
             return None;
         }
-        let Reverse(slot) =
-            self.free.pop().or_else(|| self.holes.pop()).unwrap_or(Reverse(self.slots));
+        let slot = self.free.pop().map(|it| it.0).or_else(|| self.holes.take()).unwrap_or(self.slots);
         self.slots = self.slots.max(slot + 1);
         Some(slot)
     }
@@ -250,6 +251,11 @@ impl Versions {
         }
     }
 
+    /// Gives back the memory of entries that are gone.
+    pub fn shrink(&mut self) {
+        self.table.shrink().into_iter().for_each(|lost| self.release(lost.slot));
+    }
+
     /// The free slots in ascending order. They must come back by [`Self::return_free`].
     pub fn take_free(&mut self) -> Vec<u32> {
         let free = std::mem::take(&mut self.free).into_sorted_vec();
@@ -257,13 +263,13 @@ impl Versions {
     }
 
     pub fn return_free(&mut self, holes: &[u32], on_disk: &[u32]) {
-        self.holes.extend(holes.iter().copied().map(Reverse));
+        holes.iter().for_each(|slot| self.holes.add(*slot));
         self.free.extend(on_disk.iter().copied().map(Reverse));
     }
 
     /// Gives up all entries and slots. None may be taken.
     pub fn clear(&mut self) {
-        self.table.take_all();
+        self.table.clear();
         (self.slots, self.free, self.holes) = Default::default();
     }
 

@@ -12,6 +12,9 @@ use crate::page::{key_of, page_key};
 use crate::usage::{Class, Usage};
 
 const CELLS_MIN: usize = 4096;
+const CELLS_PER_ENTRY_MAX: usize = 4;
+/// The most memory that a table takes for each entry, once it has outgrown its first size.
+pub const INDEX_BYTES_PER_PAGE: usize = CELLS_PER_ENTRY_MAX * size_of::<Option<CacheEntry>>();
 /// No entry is this many cells or more after the one at which a search for its key begins.
 const PROBES_MAX: usize = 256;
 /// Most searches end within these.
@@ -38,6 +41,8 @@ pub struct CacheEntry {
 pub struct Table {
     cells: Vec<Option<CacheEntry>>,
     cells_max: usize,
+    /// Changes when the table shrinks. Eviction empties stretches of cells, so the rest would crowd.
+    seed: u64,
     /// For each class.
     entries: [usize; Class::ALL.len()],
     /// For each relation fork that has entries.
@@ -62,7 +67,7 @@ impl Table {
     pub fn new(entries_max: usize) -> Self {
         let cells_max = Self::cells_for(entries_max);
         let cells = vec![None; CELLS_MIN.min(cells_max)];
-        Self { cells, cells_max, entries: [0; _], extents: BTreeMap::new() }
+        Self { cells, cells_max, seed: 0, entries: [0; _], extents: BTreeMap::new() }
     }
 
     /// How many cells a table needs for `entries`. It is never more than two thirds full.
@@ -155,16 +160,27 @@ impl Table {
         if Self::cells_for(entries) <= cells || cells == cells_max {
             return Vec::new();
         }
-        let mut all = self.take_all();
-        self.cells = vec![None; Self::cells_for(entries).max(2 * cells).min(cells_max)];
-        all.retain(|&entry| !self.insert(entry));
-        all
+        self.resize(Self::cells_for(entries).max(2 * cells).min(cells_max))
     }
 
-    pub fn take_all(&mut self) -> Vec<CacheEntry> {
-        self.extents.clear();
-        self.entries = [0; _];
-        self.cells.iter_mut().filter_map(Option::take).collect()
+    /// Gives memory back once under a quarter of the cells is used. Returns as [`Self::reserve`].
+    pub fn shrink(&mut self) -> Vec<CacheEntry> {
+        if self.cells.len() <= CELLS_MIN.max(CELLS_PER_ENTRY_MAX * self.len()) {
+            return Vec::new();
+        }
+        self.seed += 1;
+        self.resize(CELLS_MIN.max(2 * self.len()))
+    }
+
+    fn resize(&mut self, cells: usize) -> Vec<CacheEntry> {
+        let old = std::mem::replace(&mut self.cells, vec![None; cells]);
+        (self.extents, self.entries) = Default::default();
+        old.into_iter().flatten().filter(|&entry| !self.insert(entry)).collect()
+    }
+
+    pub fn clear(&mut self) {
+        self.cells = Vec::new();
+        self.resize(CELLS_MIN.min(self.cells_max));
     }
 
     /// The entries of `keys`, each with its cell. It looks at each key or at each cell, whichever
@@ -195,7 +211,7 @@ impl Table {
     /// The first of those.
     fn home(&self, key: PageKey) -> usize {
         let mix = |word: u64| (word ^ word >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        let hash = mix(mix(mix((key.fork >> 64) as u64) ^ key.fork as u64) ^ u64::from(key.block));
+        let hash = mix(mix(mix((key.fork >> 64) as u64 ^ self.seed) ^ key.fork as u64) ^ u64::from(key.block));
         ((u128::from(mix(hash)) * self.cells.len() as u128) >> 64) as usize
     }
 
