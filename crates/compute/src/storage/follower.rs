@@ -39,17 +39,17 @@ pub async fn follow(storage: Arc<Storage>, wal: Arc<Wal>, writer: Writer, option
 
 /// A page server stops reading a log that is quiet, but its copy is what a rescue may have to use.
 async fn announce(storage: Arc<Storage>, writer: Writer) {
-    let (client, mut announced) = (storage.client.with_deadline(SILENCE_MAX), storage.started_at);
-    loop {
-        sleep(FOLLOW_INTERVAL).await;
-        let saved = writer.saved();
-        if saved > announced
-            && !planted::is_on("writers-are-silent")
-            && client.wake_followers().await
-        {
+    let mut announced = storage.started_at;
+    while writer.wait_saved(announced + 1).await.is_ok() && !planted::is_on("writers-are-silent") {
+        let (client, saved) = (storage.client.with_deadline(SILENCE_MAX), writer.saved());
+        // The call outlives a compute that stops just after its commit.
+        if matches!(tokio::spawn(async move { client.wake_followers().await }).await, Ok(true)) {
             announced = saved;
         }
+        // A follower stays awake for much longer.
+        sleep(FOLLOW_INTERVAL).await;
     }
+    std::future::pending().await
 }
 
 /// Asks for no ingest until an eviction needs it, the floor is old or there is much WAL. So a brief

@@ -86,7 +86,9 @@ impl<With> Step<With> {
 pub fn version_of_a_new_cluster() -> Version {
     let before_opening = BEFORE_OPENING.iter().map(|step| step.name);
     let steps = before_opening.chain(IN_BACKGROUND.iter().map(|step| step.name));
-    Version::new(*release::cluster_versions().end(), steps)
+    let (oldest, newest) = release::cluster_versions().into_inner();
+    let is_old = silt_base::planted::is_on("new-clusters-are-not-upgraded");
+    Version::new(if is_old { oldest } else { newest }, steps)
 }
 
 /// Refuses a cluster whose version this program does not support, and otherwise leaves every row

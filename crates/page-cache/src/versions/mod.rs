@@ -31,8 +31,8 @@ use silt_page_client::WalFingerprint;
 
 use self::history::History;
 use self::holes::Holes;
-pub use self::table::{CacheEntry, INDEX_BYTES_PER_PAGE};
 use self::table::Table;
+pub use self::table::{CacheEntry, INDEX_BYTES_PER_PAGE};
 use crate::page::page_key;
 use crate::usage::{Access, Class, Counts, Usage};
 
@@ -204,7 +204,8 @@ impl Versions {
         if self.free.is_empty() && self.counts().all >= slots_max.into() {
             return None;
         }
-        let slot = self.free.pop().map(|it| it.0).or_else(|| self.holes.take()).unwrap_or(self.slots);
+        let slot =
+            self.free.pop().map(|it| it.0).or_else(|| self.holes.take()).unwrap_or(self.slots);
         self.slots = self.slots.max(slot + 1);
         Some(slot)
     }

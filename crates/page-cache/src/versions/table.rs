@@ -211,7 +211,9 @@ impl Table {
     /// The first of those.
     fn home(&self, key: PageKey) -> usize {
         let mix = |word: u64| (word ^ word >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        let hash = mix(mix(mix((key.fork >> 64) as u64 ^ self.seed) ^ key.fork as u64) ^ u64::from(key.block));
+        let hash =
+            mix(mix(mix((key.fork >> 64) as u64 ^ self.seed) ^ key.fork as u64)
+                ^ u64::from(key.block));
         ((u128::from(mix(hash)) * self.cells.len() as u128) >> 64) as usize
     }
 

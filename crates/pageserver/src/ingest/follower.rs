@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use silt_base::{Error, ErrorKind, Lsn, Membership, Result};
 use silt_log_client::Reader;
 use silt_log_client::members_object::last_ending;
+use tokio::sync::SemaphorePermit;
 
 use super::Feed;
 use super::budget::{Fetched, Share};
@@ -32,11 +33,19 @@ pub(super) struct Follower<'a> {
     last_inquiry: Option<Instant>,
     /// When it last had log to ingest, or a call that waited.
     last_needed: Instant,
+    /// Held for a read that nobody has asked for.
+    turn_to_poll: Option<SemaphorePermit<'a>>,
 }
 
 impl<'a> Follower<'a> {
     pub fn new(feed: &'a Arc<Feed>) -> Self {
-        Self { feed, pause: PAUSE_MIN, last_inquiry: None, last_needed: Instant::now() }
+        Self {
+            feed,
+            pause: PAUSE_MIN,
+            last_inquiry: None,
+            last_needed: Instant::now(),
+            turn_to_poll: None,
+        }
     }
 
     /// Returns only a failure that trying again would not mend.
@@ -100,6 +109,7 @@ impl<'a> Follower<'a> {
     }
 
     fn is_dormant(&mut self) -> bool {
+        self.turn_to_poll = None;
         if self.feed.lag() > 0 || self.feed.wanted() != Lsn::ZERO {
             self.last_needed = Instant::now();
         }
@@ -108,8 +118,11 @@ impl<'a> Follower<'a> {
 
     async fn until_needed(&mut self) {
         // A call that comes between the look and the wait leaves its notification behind.
-        self.feed.is_awaited.notified().await;
-        self.last_needed = Instant::now();
+        tokio::select! {
+            biased;
+            () = self.feed.is_awaited.notified() => self.last_needed = Instant::now(),
+            turn = self.feed.pool.turn_to_poll() => self.turn_to_poll = Some(turn),
+        }
     }
 
     fn reader(&self, membership: Option<Membership>, from: Lsn) -> Result<Reader> {
@@ -150,7 +163,9 @@ impl<'a> Follower<'a> {
         *self.feed.obstacle.lock() = Some(obstacle);
         if self.is_dormant() {
             self.until_needed().await;
-            return Ok(());
+            if self.turn_to_poll.is_none() {
+                return Ok(());
+            }
         }
         let mut membership = self.feed.membership.subscribe();
         tokio::time::timeout(self.pause, membership.changed()).await.ok();

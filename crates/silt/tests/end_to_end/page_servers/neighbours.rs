@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use silt_api::StopCompute;
 use silt_base::Key;
 use silt_postgres::directory::RelationPath;
-use silt_testkit::{Credentials, PATIENCE, until};
+use silt_testkit::{Builder, Credentials, PATIENCE, until};
 use silt_wire::protocol::pages::{KEYS_PER_READ_MAX, Subject};
 
 use super::support::*;
@@ -90,7 +91,23 @@ async fn a_sleeping_branch_s_acceptors_are_not_polled_until_a_call_waits() {
 
 #[tokio::test]
 async fn a_commit_after_a_quiet_time_reaches_the_page_server_that_followed() {
-    let builder = without_host_cache().arguments("--pageservers 1").setting("SILT_FLOOR_AGE", "1h");
+    commit_after_a_quiet_time(without_host_cache(), false).await;
+}
+
+#[tokio::test]
+async fn so_does_the_commit_of_a_writer_that_is_killed_at_once() {
+    commit_after_a_quiet_time(without_host_cache(), true).await;
+}
+
+#[tokio::test]
+async fn so_does_a_silent_writer_s_commit_until_the_upgrade_is_finished() {
+    let builder = without_host_cache()
+        .setting("SILT_PLANTED_BUG", "writers-are-silent,new-clusters-are-not-upgraded");
+    commit_after_a_quiet_time(builder, false).await;
+}
+
+async fn commit_after_a_quiet_time(builder: Builder, is_killed: bool) {
+    let builder = builder.arguments("--pageservers 1").setting("SILT_FLOOR_AGE", "1h");
     let cluster = &builder.setting("SILT_LOG_UPLOAD_AGE", "1h").start().await;
     cluster.create_tenant("shop").await.execute("create table marks ()").await;
     cluster.silt("compute stop shop/main").await;
@@ -99,8 +116,12 @@ async fn a_commit_after_a_quiet_time_reaches_the_page_server_that_followed() {
     let main = || Subject { lineage: Some(controller.lineage.clone()), shard: 0 };
     let session = cluster.connect("shop/main").await;
     server.ingest(main(), cluster.lsn("shop/main").await, PATIENCE).await.unwrap();
+    let (api, kill) = (cluster.api().await, StopCompute { kill: true });
     tokio::time::sleep(QUIET).await;
     session.execute("insert into marks default values").await;
+    if is_killed {
+        api.stop_compute("shop", "main", kill).await.unwrap();
+    }
     let head = cluster.lsn("shop/main").await;
     until("it is ingested", async || server.ingested(main()).await.unwrap() >= Some(head)).await;
 }
