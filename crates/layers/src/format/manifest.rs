@@ -37,6 +37,9 @@ pub struct Manifest {
     /// Later versions may be gone, whatever `kept` says.
     #[serde(skip)]
     pub last_kept: Option<Lsn>,
+    /// It was read without a seal, so it may belong elsewhere.
+    #[serde(skip)]
+    pub is_unsealed: bool,
 }
 
 /// By the last key of their sections. Each section begins after the one before.
@@ -121,11 +124,11 @@ impl Manifest {
             if !rest.is_empty() {
                 seal::strip(place, &serialized)?;
             }
-            return Ok(manifest);
+            return Ok(Self { is_unsealed: rest.is_empty(), ..manifest });
         }
         let (start, position, runs, kept, survey) = deserialize(&serialized)?;
         let surveys = Surveys::from([(Key::MAX, survey)]);
-        Ok(Self { start, position, runs, kept, surveys, ..Self::default() })
+        Ok(Self { start, position, runs, kept, surveys, is_unsealed: true, ..Self::default() })
     }
 }
 

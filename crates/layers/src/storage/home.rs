@@ -67,7 +67,7 @@ pub struct ManifestName {
 }
 
 impl Home {
-    fn prefix(self) -> Path {
+    pub(super) fn prefix(self) -> Path {
         match self {
             Self::Image(image) => silt_objects::image_prefix(image),
             Self::Timeline(TimelineName { tenant, timeline, shard }) => {
@@ -161,7 +161,11 @@ impl Home {
             };
             match manifest {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
-                result => return result.map(|manifest| Some((name, manifest))),
+                Err(error) => return Err(error),
+                Ok(manifest) => {
+                    Box::pin(self.check_place(objects, &manifest)).await?;
+                    return Ok(Some((name, manifest)));
+                }
             }
         }
         Err(Error::unavailable(format_args!("the manifest of {self} keeps being replaced")))

@@ -7,6 +7,7 @@ mod files;
 mod home;
 mod labels;
 mod layer;
+mod legacy;
 mod slots;
 mod spill;
 

@@ -91,6 +91,7 @@ impl Snapshot {
             folded_upto: self.folded_upto,
             freed: KeySet::clone(&self.freed),
             last_kept: self.last_kept,
+            is_unsealed: false,
         }
     }
 

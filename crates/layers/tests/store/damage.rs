@@ -8,8 +8,8 @@ use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use silt_base::{Change, ErrorKind, Retention, Value};
-use silt_layers::scrub_timeline;
+use silt_base::{Change, ErrorKind, Retention, Shard, Value};
+use silt_layers::{Batch, TimelineName, scrub_timeline};
 
 use crate::support::*;
 
@@ -118,6 +118,50 @@ async fn another_timeline_s_manifest_is_damage_though_it_lists_no_layer() {
 
     let problems = scrub_timeline(&world.objects, name(1)).await.unwrap().problems;
     assert!(matches!(&problems[..], [only] if only.contains(paths[0].as_ref())), "{problems:?}");
+}
+
+/// A manifest as Silt 0.2 wrote it.
+fn without_seal(manifest: &[u8]) -> Vec<u8> {
+    let sealed =
+        lz4_flex::block::decompress_size_prepended(&manifest[1..manifest.len() - 4]).unwrap();
+    let mut bytes = lz4_flex::block::compress_prepend_size(&sealed[..sealed.len() - 4]);
+    bytes.insert(0, manifest[0]);
+    bytes.extend(silt_base::checksum(&bytes).to_le_bytes());
+    bytes
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_without_a_seal_passes_only_in_its_own_shard() {
+    for siblings_keys in [0, 1] {
+        let world = World::new().await;
+        let (node, mut uploaded) = (world.node(), Vec::new());
+        for (number, count) in [(0, 20), (1, siblings_keys)] {
+            let shard = Shard { number, count: 2 };
+            let timeline = node.root(TimelineName { shard, ..name(1) }).await;
+            let keys = (0..).map(key).filter(|key| shard.holds(*key)).take(count);
+            let mut batch = Batch::new(START);
+            batch.extend(START + 10, keys.map(|key| Change::Write(key, page(0))));
+            timeline.append(&batch).await.unwrap();
+            node.own(&timeline).await.upload().await.unwrap();
+            let path = world.list(&format!("/{shard}/manifests")).await.remove(0).location;
+            let sealed = world.objects.get(&path).await.unwrap().bytes().await.unwrap();
+            uploaded.push((timeline, path, without_seal(&sealed)));
+        }
+        // What a crash in the sibling's next upload would leave.
+        let sibling = &uploaded[1].0;
+        let later = (0..).map(key).find(|key| sibling.name().shard.holds(*key)).unwrap();
+        append(sibling, [Change::Write(later, page(1))]).await;
+        sibling.owner().unwrap().upload().await.unwrap();
+        for manifest in world.list(&format!("/{}/manifests", sibling.name().shard)).await {
+            world.objects.delete(&manifest.location).await.unwrap();
+        }
+        for (place, source) in [(0, 0), (1, 1), (0, 1)] {
+            let (timeline, path, _) = &uploaded[place];
+            world.objects.put(path, uploaded[source].2.clone().into()).await.unwrap();
+            let problems = scrub_timeline(&world.objects, timeline.name()).await.unwrap().problems;
+            assert_eq!(problems.is_empty(), place == source, "{problems:?}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
