@@ -10,6 +10,7 @@
 //! - `ingest` turns committed log into versions of keys.
 //! - `ownership` claims the right to upload and delete.
 //! - `last_copies` uploads, in a drain, the log that acceptors have lost.
+//! - `restores` ends a server that has outlived a restore of the whole cluster.
 //! - `tenants` holds each tenant's share of the server.
 //! - `housekeeping` evicts, uploads backlogs and reports, and `memory` keeps the memory limit.
 
@@ -25,6 +26,7 @@ mod options;
 mod ownership;
 mod profiles;
 mod reads;
+mod restores;
 mod service;
 mod tenants;
 
@@ -43,6 +45,7 @@ use crate::ingest::IngestPool;
 use crate::open_timelines::OpenTimelines;
 pub use crate::options::Options;
 use crate::reads::Reads;
+use crate::restores::RestoreWatch;
 use crate::service::PageServer;
 
 const FIND_PAUSE_MIN: Duration = Duration::from_secs(1);
@@ -54,18 +57,24 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let store = Store::new(objects.clone(), Arc::new(Replayer), options.for_layers(node.dir()))?;
     let finding = find_acceptors(node.clone(), objects.clone());
     tokio::spawn(node.stopping().clone().run_until_cancelled_owned(finding));
-    let (pool, _threads) = IngestPool::start(&node, objects, options.ingest_threads())?;
+    let (pool, _threads) = IngestPool::start(&node, objects.clone(), options.ingest_threads())?;
     let open_timelines = Arc::new(OpenTimelines::new(&node, store.clone(), pool, &options));
     let reads = Reads::new(Arc::clone(&open_timelines), options.ingest_wait);
     let server = Arc::new(PageServer::new(Arc::clone(&open_timelines), reads));
     let connections = Arc::new(Connections::default());
+    let restores = Arc::new(RestoreWatch::new());
+    let watch = Arc::clone(&restores);
     let answer = move |incoming: Incoming| {
         let (server, connections) = (Arc::clone(&server), Arc::clone(&connections));
-        let caller = incoming.principal.clone();
-        async move { connections.admit(&caller, pages::serve(incoming, server)).await }
+        let (caller, watch) = (incoming.principal.clone(), Arc::clone(&watch));
+        async move {
+            watch.until_awake().await;
+            connections.admit(&caller, pages::serve(incoming, server)).await
+        }
     };
     let served = tokio::select! {
         served = node.serve(answer) => served,
+        error = restores.until_restored(&node, &objects) => Err(error),
         never = housekeeping::run(&node, &open_timelines, &options) => match never {},
         never = memory::keep_below(options.memory_limit(), store.clone()) => match never {},
         never = housekeeping::shed(store.clone()) => match never {},

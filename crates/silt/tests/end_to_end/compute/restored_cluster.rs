@@ -7,6 +7,7 @@ use silt_testkit::{Cluster, repository_file, run, until};
 use tokio::process::Command;
 
 const HOST: &str = "compute-1";
+const SERVER: &str = "pageserver-1";
 const ACCEPTORS: [&str; 3] = ["acceptor-1", "acceptor-2", "acceptor-3"];
 const BACKED_UP: [&str; 5] = ["controller-1", "objects", "acceptor-1", "acceptor-2", "acceptor-3"];
 const BALANCES: &str =
@@ -14,7 +15,11 @@ const BALANCES: &str =
 
 /// Stops all but the gateway and the host for as long as `meanwhile` runs.
 async fn while_storage_is_down(cluster: &Cluster, meanwhile: impl AsyncFnOnce()) {
-    let mut others = vec!["pageserver-1", "pageserver-2", "controller-1"];
+    while_down(cluster, vec![SERVER, "pageserver-2", "controller-1"], meanwhile).await;
+}
+
+/// Stops the acceptors and `others` for as long as `meanwhile` runs.
+async fn while_down(cluster: &Cluster, mut others: Vec<&str>, meanwhile: impl AsyncFnOnce()) {
     others.retain(|node| cluster.dir_of(node).exists());
     for node in &others {
         cluster.kill_node(node).await;
@@ -51,13 +56,14 @@ async fn back_up(cluster: &Cluster) {
 }
 
 async fn restore(cluster: &Cluster) {
-    while_storage_is_down(cluster, async || {
-        for name in BACKED_UP {
-            fs::remove_dir_all(cluster.dir().join(name)).unwrap();
-            fs::rename(cluster.dir().join("backup").join(name), cluster.dir().join(name)).unwrap();
-        }
-    })
-    .await;
+    while_storage_is_down(cluster, async || put_back(cluster)).await;
+}
+
+fn put_back(cluster: &Cluster) {
+    for name in BACKED_UP {
+        fs::remove_dir_all(cluster.dir().join(name)).unwrap();
+        fs::rename(cluster.dir().join("backup").join(name), cluster.dir().join(name)).unwrap();
+    }
 }
 
 async fn shop_with_a_backup() -> Cluster {
@@ -164,4 +170,23 @@ async fn a_cache_without_a_fingerprint_is_not_read_by_a_host_that_ran_through_th
     cluster.connect("idle/main").await.execute(create).await;
     cluster.silt("compute stop idle/main").await;
     assert_eq!(cluster.connect("idle/main").await.rows(BALANCES).await, ["1000 at 100"]);
+}
+
+#[tokio::test]
+async fn a_page_server_that_is_paused_through_a_restore_ends_before_it_answers() {
+    let cluster = shop_with_a_backup().await;
+    cluster.connect("shop/main").await.execute("UPDATE accounts SET balance = 7").await;
+    fill(&cluster, 20_000).await;
+    cluster.silt("compute stop shop/main").await;
+    cluster.api().await.upload("shop", "main").await.unwrap();
+    let process = format!("/proc/{}/exe", cluster.pid_of(SERVER));
+    cluster.pause_node(SERVER);
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    while_down(&cluster, vec!["controller-1"], async || put_back(&cluster)).await;
+    cluster.resume_node(SERVER);
+    until("it ends", async || fs::read_link(&process).is_err()).await;
+
+    cluster.start_node(SERVER).await;
+    fill(&cluster, 10_000).await;
+    assert_eq!(balances_after_a_restart(&cluster).await, ["1000 at 100"]);
 }
