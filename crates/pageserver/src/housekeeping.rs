@@ -21,6 +21,8 @@ const RELIEF_PAUSE: Duration = Duration::from_secs(2);
 const RELIEFS_MAX: usize = 32;
 /// After a search that has failed for some timeline.
 const SEARCH_PAUSE: Duration = Duration::from_secs(10);
+/// Every timeline's WAL is sought elsewhere this often, since a restart would lose a last copy.
+const CHECKS_PER_IDLE_TIME: u32 = 5;
 const SHED_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) async fn run(
@@ -38,8 +40,13 @@ pub(crate) async fn run(
         }
         let all = open_timelines.all();
         if search.as_ref().is_none_or(JoinHandle::is_finished) {
-            let idle = all.iter().filter(|it| it.is_idle_for(options.timeline_idle));
-            let held = Vec::from_iter(idle.filter(|it| it.may_be_last_copy()).cloned());
+            let is_due = |it: &&Arc<Resident>| {
+                it.is_idle_for(options.timeline_idle)
+                    || it.is_unchecked_for(options.timeline_idle / CHECKS_PER_IDLE_TIME)
+            };
+            let held = Vec::from_iter(
+                all.iter().filter(is_due).filter(|it| it.may_be_last_copy()).cloned(),
+            );
             search = (!held.is_empty()).then(|| open_timelines.pool().spawn(seek_copies(held)));
         }
         publish(node, &all, open_timelines, options);
@@ -56,7 +63,7 @@ pub(crate) async fn run(
     }
 }
 
-/// Lets idle timelines leave, if what they have ingested is elsewhere too.
+/// Uploads last copies, and so lets idle timelines leave.
 async fn seek_copies(held: Vec<Arc<Resident>>) {
     let seek = |resident: Arc<Resident>| async move { resident.seek_another_copy().await };
     let found: Vec<_> =

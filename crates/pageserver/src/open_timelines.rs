@@ -46,6 +46,8 @@ pub(crate) struct Resident {
     last_used: Mutex<Option<Instant>>,
     /// When what it has ingested was last found to be elsewhere too.
     found_spare: Mutex<Option<Instant>>,
+    /// When a search for that last began, or else when it was opened.
+    last_checked: Mutex<Instant>,
     /// When a full server last looked for that.
     last_sought: Mutex<Option<Instant>>,
     /// What opening it waited for, which counts for all who waited meanwhile.
@@ -66,6 +68,10 @@ impl Resident {
         self.last_used.lock().is_none_or(|used| used.elapsed() >= idle)
     }
 
+    pub fn is_unchecked_for(&self, time: Duration) -> bool {
+        self.last_checked.lock().elapsed() >= time
+    }
+
     /// True until [`Self::seek_another_copy`] has found one, unless all is uploaded.
     pub fn may_be_last_copy(&self) -> bool {
         !self.layers.is_uploaded()
@@ -75,6 +81,7 @@ impl Resident {
 
     /// Looks for what is ingested on the acceptors, or else has it uploaded. False if neither works.
     pub async fn seek_another_copy(&self) -> bool {
+        *self.last_checked.lock() = Instant::now();
         let ingested = self.layers.ingested();
         let found = match self.feed.known_to_acceptors(ingested).await {
             Ok(known) if known >= ingested => Ok(known),
@@ -286,6 +293,7 @@ impl OpenTimelines {
             tenant,
             last_used: Mutex::new(Some(Instant::now())),
             found_spare: Mutex::default(),
+            last_checked: Mutex::new(Instant::now()),
             last_sought: Mutex::default(),
             opening,
             _parent: parent,
