@@ -72,7 +72,7 @@ frozen. What did wait was the controller's call to a frozen page server.
 
 - A URL from before the failure, as of a reopened branch, pays the 2 s timeout and then wakes: 2.5 s. So does a fork whose machine fails between the ping and the answer, which is probably the 2.5 s above.
 - tokio-postgres, which the benchmark uses, applies that timeout only to TCP's handshake. With an older URL it waits for as long as a gateway's process is frozen.
-- One reopened branch waited 4 s, until S3 was back. The cause was not traced. A page server that opens its timeline does need S3.
+- One reopened branch waited 4 s, until S3 was back. A page server [needed S3 to open its timeline](bugs/written-fork-waited-for-s3.md).
 - A fork of a branch that was never started can wait for a frozen S3, as above.
 - A zone that is only slow, by 100 ms a round trip, is not left: a fork took 4 s.
 - A primary on a failed host takes no commit for 1.9 s after a kill. If its gateway vanishes too, that lasts until its client gives up: 5.7 to 7.7 s with the benchmark's 3 s.

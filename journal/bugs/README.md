@@ -103,6 +103,7 @@ of the correctness review by their harm. A new file needs no line here.
 
 ## Wrong answers
 
+- [A page server outlived a restore of the whole cluster](page-server-outlived-a-restore.md) (in part open)
 - [Postgres ran the library from a disk, unchecked](library-on-disk.md)
 - [Sandboxes shared an offset in the preloaded library](shared-offset.md)
 - [A fork of a live head was refused as not kept](live-head-not-kept.md)
@@ -170,6 +171,7 @@ of the correctness review by their harm. A new file needs no line here.
 - [Clients that stopped reading kept their places in the gateway](unread-sessions-kept-places.md)
 - [Copies of a database evaded the storage limit](copies-evaded-the-storage-limit.md)
 - [Forks stopped `main` at the storage limit](forks-used-up-the-storage-of-main.md)
+- [A purge left the past of a branch that had been restored](purge-left-a-restored-past.md)
 - [Drains waited for layers that were gone](drain-waited-for-deleted-layers.md)
 - [Forks kept `main` from waking](forks-held-all-ingest-turns.md)
 - [A fork could make its host list billions of files](endless-listing.md)
@@ -178,6 +180,8 @@ of the correctness review by their harm. A new file needs no line here.
 
 ## Crashes, hangs and other broken promises
 
+- [A written fork could not start again without object storage](written-fork-waited-for-s3.md)
+- [A host's index of cached pages had no bound](page-index-without-a-bound.md)
 - [A clock that was ahead had a branch's own times refused as not kept](fast-clock-refuses-times.md)
 - [A reset refused inherited times as not kept, if a slow controller had made the branch](slow-controller-dates-a-fork.md)
 - [A host that was frozen with its clocks misdated its next commit](frozen-host-misdates-a-commit.md)

@@ -31,5 +31,8 @@ The last change did not lower the peak. It stays, since it bounds a layer's buff
 The switch exists only at compile time, so `.cargo/config.toml` sets it, for every role, in place of any other `CPPFLAGS`. A build from outside the
 repository, lacks it. A test in `serve/memory.rs` then fails.
 
-The run with 20 GiB was not repeated. Several tenants that load at once can have twice as many merges and uploads as one. On paper those
-then take about 800 MiB, where the limit allows 512 and what the cache gives up.
+## Merges of several tenants
+
+A model's outside test under load took a server to 1,345 MiB of 1,280, with ten tenants that loaded indexed tables. An index's pages overlap from run to run, so merges rewrite them.
+Sixteen key ranges ran at once, each with a layer and as much input: all of the 512 MiB that the limit has for work. Now eight run, and six for one tenant instead of eight.
+So a lone tenant's merges and cleanups can take a third longer, and those of many twice as long. The test is `the_merges_of_many_tenants_together_hold_only_eight_layers`.

@@ -7,23 +7,23 @@ when idle forks kept old states of `main`, and after a restore to before a large
 
 **Cause.** Production was charged for every object of every timeline in its lineages.
 
-**Fix.** It is charged from manifests. An ancestor's layer counts only if it has nothing newer than the fork. From that is taken
-what cleanup's surveys attribute to other branches' pins. Both estimates err towards `main`.
+**Fix.** Production answers only for branches that are or were protected, which no forks-only token can use. It stops when `main` and the
+protected branches read one limit, or those and their former states four: the keepers of restores, and branches that were unprotected, replaced or deleted.
+Purging those always ends the second case, whatever forks still read of them.
 
-Forks stop at the limit, so what they add is bounded. Restores are never refused, so each could leave another limit behind.
-Production therefore also stops when its ended ancestors hold four limits.
+The bytes come from manifests, less what cleanup's surveys attribute to other branches' pins. Where a layer spans a fork, sampled blocks tell how much lies before it.
 
-**Considered, and not built.** To divide a layer that spans the fork by its LSNs: one record can copy a database, so a fork could
-load `main`'s share. To subtract from the listing: a merge doubles the forks' bytes for a while. To refuse a restore at the limit:
-forks could then keep `main` from being restored.
+The total is bounded too. At one limit forks stop, and no more are made. Only a reset can then make a fork keep a further state of `main`, so resets are refused at four.
 
-**Left.** What only a restore's purged branch could read is freed only when the history window ends. A deleted parent of a protected
-branch still stops `main` if it holds four limits, as after the limit was lowered that far.
+**The first fix failed.** It left spanning layers out, and put the ceiling on production's ended ancestors. A model's review found that restores to one point leave
+no ancestors, and grew to nine limits; that one later row hid a whole layer; and that the reset of a protected branch's large parent stopped `main`.
 
-A model's review of the fix found that the ceiling misses replaced timelines that are no ancestors, so repeated restores to one point grow without bound; that a layer
-which spans a restore's point is not charged at all; and that a fork's reset makes it such a parent. The fix stays, since before it any idle fork could stop `main`.
+**Considered, and not built.** To divide a layer by its LSNs: one record can copy a database, so a fork could load `main`'s share. To subtract from the
+listing: a merge doubles the forks' bytes for a while. To refuse a restore at the limit: forks could then keep `main` from being restored.
 
-**Cost.** While a tenant is over its limit, each check reads a manifest for each shard of each timeline of production.
+**By design.** What the owner writes to a keeper counts as a former state. A read-only compute keeps its state for as long as it runs.
 
-**Tests.** `main_is_not_charged_for_what_a_protected_branch_s_parent_writes_later`, `main_is_not_charged_for_old_states_that_only_forks_keep`,
-`what_a_restore_left_behind_stops_main_only_at_several_times_the_limit`.
+**Cost.** While a tenant is over its limit, each check reads up to two manifests for each shard of those branches' timelines. Of spanning layers it reads a directory and a block
+for each 64th of the limit, and at least one for each shard.
+
+**Tests.** Those of `control_plane::quotas`.

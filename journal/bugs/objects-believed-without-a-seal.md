@@ -27,7 +27,11 @@ generation 1, so whatever an acceptor shows outranks them.
 **Other ways.** Failing on damaged first members would strand a branch whose acceptors have it all. A manifest's seal covers its folder
 and not its name: within a shard it is true up to its own position, which is checked against the confirmed upload.
 
-**Cost.** Four bytes an object, twelve for a snapshot. No manifest is rewritten, so one that 0.2 wrote still passes in any folder.
+**Manifests of 0.2** are not rewritten, since that would open every idle timeline. `storage/legacy.rs` judges them by their contents. Each layer names its shard. One that never had
+a layer is refused if a layer in the folder has a version that it should list; an orphan of a crash has only later ones. That of the same shard of a timeline with the same fork point, and
+one whose layers cleanup has all dropped, still pass: a scrub finds the first, and the second is just what a crash before a cleanup's deletions leaves.
+
+**Cost.** Four bytes an object, twelve for a snapshot. One more listing to open a shard for which 0.2 stored no layer.
 
 **Tests.** `damaged_first_members_outrank_no_later_ones_and_still_show_a_writer`, `another_timeline_s_manifest_is_damage_though_it_lists_no_layer`,
-`an_older_snapshot_does_not_pass_under_the_name_of_a_newer`.
+`a_manifest_without_a_seal_passes_only_in_its_own_shard`, `an_older_snapshot_does_not_pass_under_the_name_of_a_newer`.

@@ -14,3 +14,11 @@ or object storage is found to have its WAL; failing that, an owner uploads it.
 
 **Cost.** Ingest pauses for the last part of an adoption. An idle timeline leaves a second later, or up to a day later if no copy is
 found. A page server is still no durable store: a restart or a damaged local layer takes that WAL from it.
+
+## Saving it sooner
+
+Only idle timelines were checked, so a last copy stayed in memory for as long as anyone read it. Each timeline that is not uploaded is now checked every minute, at
+three small calls, and its owner uploads what the acceptors lack. The test is `the_last_copy_of_a_timeline_in_use_is_uploaded_unasked`.
+
+That does not end the loss: the open bug's script kills the server within seconds of the disks' loss. No shorter period would, since the server can as well die first. Only a copy on its
+disk that each commit waits for would, and that is a fourth acceptor.

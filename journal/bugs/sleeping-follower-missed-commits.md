@@ -6,11 +6,12 @@
 
 **The cause.** The page server's follower slept until a call waited, and a light writer asks for no ingest in its first two minutes.
 
-**The fix.** Twice a second, a writer that has saved more calls `ingested` on each shard, which wakes a follower but opens no timeline and starts none.
-A sleeping branch still causes no call. Having each writer ask for ingest was not built: it would make page servers hold WAL that nobody reads.
+**The fix.** As soon as a writer has saved more, and at most twice a second, it calls `ingested` on each shard, which wakes a follower but opens no timeline and starts none.
+The call outlives the compute. At first it waited for a tick of half a second, and a writer that stopped sooner made none. A sleeping branch still causes no call.
+Having each writer ask for ingest was not built: it would make page servers hold WAL that nobody reads.
 
-**The cost.** Two small calls a second for each shard while a branch is written.
+A writer of 0.2 makes no such call. So until the upgrade is finished, quiet followers go on polling, 256 at a time and in turns.
 
-**What is left.** The first commit after a quiet time is followed after up to half a second, and not if the writer stops before that. A writer of 0.2 wakes no follower until it asks for ingest.
+**The cost.** Two small calls a second for each shard while a branch is written, now also for the briefest run. No commit waits for them.
 
-**Test.** `a_commit_after_a_quiet_time_reaches_the_page_server_that_followed`.
+**Tests.** `a_commit_after_a_quiet_time_reaches_the_page_server_that_followed`, and the two after it.

@@ -34,7 +34,8 @@ pub struct Options {
     /// How long a page read waits for page servers before its query fails
     #[arg(long, env = "SILT_READ_TIMEOUT", default_value = "2m", value_parser = parse_duration)]
     pub read_timeout: Duration,
-    /// The most disk for cached pages; never more than half of what is free for them. 0 caches none
+    /// The most disk for cached pages; never more than half of what is free for them, or about three
+    /// times the host's memory. 0 caches none
     #[arg(long, env = "SILT_PAGE_CACHE", default_value = "256GiB", value_parser = parse_size)]
     pub page_cache: u64,
     /// How long a commit waits for a majority of acceptors, or for room on their disks, before it

@@ -22,6 +22,7 @@
 //! | `later-members/<tenant>/<timeline>/<generation>` | how a change of its acceptors ended | controllers |
 //! | `later-members/<tenant>/[<timeline>/]deleted` | nothing: that tenant or branch is deleted | controllers |
 //! | `acceptors/<name>` | its address | that acceptor |
+//! | `page-servers/<name>` | the id of its latest run | that page server |
 //! | `images/<image>/` | a snapshot that tenants fork from | controllers; page servers free an import's |
 //! | `read-profiles/` | which pages computes have read | page servers |
 //! | `audit/`, `server-logs/` | the audit log, and Postgres's logs | controllers |
