@@ -9,7 +9,7 @@ use object_store::ObjectStoreExt;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use silt_base::{Change, ErrorKind, Retention, Shard, Value};
-use silt_layers::{Batch, TimelineName, scrub_timeline};
+use silt_layers::{Batch, Origin, TimelineName, scrub_timeline};
 
 use crate::support::*;
 
@@ -162,6 +162,28 @@ async fn a_manifest_without_a_seal_passes_only_in_its_own_shard() {
             assert_eq!(problems.is_empty(), place == source, "{problems:?}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a stray manifest hid a write")]
+async fn a_manifest_without_a_seal_passes_only_in_its_own_timeline() {
+    let world = World::new().await;
+    let (node, mut paths) = (world.node(), Vec::new());
+    for block in [1, 2] {
+        let timeline = node.root(name(block.into())).await;
+        write_pages(&timeline, block..block + 1, 0).await;
+        node.own(&timeline).await.upload().await.unwrap();
+        let folder = format!("{}/{}/manifests", timeline.name().timeline, timeline.name().shard);
+        paths.push(world.list(&folder).await.remove(0).location);
+    }
+    let stray = world.objects.get(&paths[1]).await.unwrap().bytes().await.unwrap();
+    world.objects.put(&paths[0], without_seal(&stray).into()).await.unwrap();
+
+    let reader = world.node();
+    let origin = Origin::Image(reader.store.image(IMAGE).await.unwrap());
+    let read =
+        async { reader.store.timeline(name(1), origin).await?.get(key(1), START + 10).await };
+    assert!(!read.await.is_ok_and(|it| it.value.is_none()), "a stray manifest hid a write");
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,8 @@
 
 use std::fs;
 
-use silt_testkit::{Cluster, repository_file, run, until};
+use silt_testkit::{Cluster, Credentials, repository_file, run, until};
+use silt_wire::protocol::pages::Subject;
 use tokio::process::Command;
 
 const HOST: &str = "compute-1";
@@ -172,18 +173,39 @@ async fn a_cache_without_a_fingerprint_is_not_read_by_a_host_that_ran_through_th
     assert_eq!(cluster.connect("idle/main").await.rows(BALANCES).await, ["1000 at 100"]);
 }
 
-#[tokio::test]
-async fn a_page_server_that_is_paused_through_a_restore_ends_before_it_answers() {
-    let cluster = shop_with_a_backup().await;
+/// Returns a link that is there for as long as the page server runs.
+async fn restore_beside_a_paused_server(cluster: &Cluster) -> String {
     cluster.connect("shop/main").await.execute("UPDATE accounts SET balance = 7").await;
-    fill(&cluster, 20_000).await;
+    fill(cluster, 20_000).await;
     cluster.silt("compute stop shop/main").await;
     cluster.api().await.upload("shop", "main").await.unwrap();
     let process = format!("/proc/{}/exe", cluster.pid_of(SERVER));
     cluster.pause_node(SERVER);
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-    while_down(&cluster, vec!["controller-1"], async || put_back(&cluster)).await;
+    while_down(cluster, vec!["controller-1"], async || put_back(cluster)).await;
     cluster.resume_node(SERVER);
+    process
+}
+
+#[tokio::test]
+#[should_panic(expected = "the page server has kept undone WAL")]
+async fn a_paused_page_server_notices_a_restore_from_a_backup_of_0_2() {
+    let cluster = shop_with_a_backup().await;
+    fs::remove_dir_all(cluster.dir().join("backup/objects/page-servers")).ok();
+    restore_beside_a_paused_server(&cluster).await;
+    let controller = Credentials::of_controller(&cluster, "shop").await;
+    let main = Subject { lineage: Some(controller.lineage.clone()), shard: 0 };
+    let ingested = controller.server(SERVER).ingested(main).await.ok().flatten();
+    assert!(
+        ingested <= Some(cluster.lsn("shop/main").await),
+        "the page server has kept undone WAL"
+    );
+}
+
+#[tokio::test]
+async fn a_page_server_that_is_paused_through_a_restore_ends_before_it_answers() {
+    let cluster = shop_with_a_backup().await;
+    let process = restore_beside_a_paused_server(&cluster).await;
     until("it ends", async || fs::read_link(&process).is_err()).await;
 
     cluster.start_node(SERVER).await;
