@@ -18,7 +18,7 @@ const INTERVAL: Duration = Duration::from_millis(250);
 const PAUSE_MIN: Duration = Duration::from_secs(2);
 /// How long new connections wait for object storage after a pause.
 const LOOK_PATIENCE: Duration = Duration::from_millis(800);
-const RETRY_PAUSE: Duration = Duration::from_secs(5);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
 
 pub(crate) struct RestoreWatch {
     /// When the process was last known to be running. It is set anew only after the look that a pause calls for.
@@ -39,8 +39,10 @@ impl RestoreWatch {
     pub async fn until_restored(&self, node: &Node, objects: &Objects) -> Error {
         let path = Path::from(format!("page-servers/{}", node.name()));
         let run = node.boot().to_string();
+        let mut pause = INTERVAL;
         while objects.put(&path, run.clone().into()).await.is_err() {
-            sleep(RETRY_PAUSE).await;
+            sleep(pause).await;
+            pause = RETRY_PAUSE_MAX.min(2 * pause);
         }
         let look = async || objects.get(&path).await?.bytes().await;
         let mut is_in_doubt = false;

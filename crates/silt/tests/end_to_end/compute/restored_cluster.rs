@@ -9,6 +9,7 @@ use tokio::process::Command;
 
 const HOST: &str = "compute-1";
 const SERVER: &str = "pageserver-1";
+const SERVERS_RUN: &str = "objects/page-servers/pageserver-1";
 const ACCEPTORS: [&str; 3] = ["acceptor-1", "acceptor-2", "acceptor-3"];
 const BACKED_UP: [&str; 5] = ["controller-1", "objects", "acceptor-1", "acceptor-2", "acceptor-3"];
 const BALANCES: &str =
@@ -73,6 +74,8 @@ async fn shop_with_a_backup() -> Cluster {
         CREATE TABLE filler (n int)";
     cluster.create_tenant("shop").await.execute(schema).await;
     cluster.silt("compute stop shop/main").await;
+    until("the page server has noted its run", async || cluster.dir().join(SERVERS_RUN).exists())
+        .await;
     back_up(&cluster).await;
     cluster
 }
@@ -179,6 +182,8 @@ async fn restore_beside_a_paused_server(cluster: &Cluster) -> String {
     fill(cluster, 20_000).await;
     cluster.silt("compute stop shop/main").await;
     cluster.api().await.upload("shop", "main").await.unwrap();
+    let run_in = |folder| fs::read(cluster.dir().join(folder).join(SERVERS_RUN)).ok();
+    until("it has noted its new run", async || run_in(".") != run_in("backup")).await;
     let process = format!("/proc/{}/exe", cluster.pid_of(SERVER));
     cluster.pause_node(SERVER);
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
