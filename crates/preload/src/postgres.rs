@@ -20,6 +20,7 @@ pub mod log;
 pub mod logins;
 pub mod parameters;
 pub mod reminder;
+pub mod secrets;
 pub mod standby;
 pub mod statements;
 pub mod wal_write;

@@ -44,6 +44,7 @@ mod identity;
 mod logins;
 mod names;
 mod process;
+mod secrets;
 mod sequences;
 mod statements;
 mod streams;

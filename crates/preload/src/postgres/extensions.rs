@@ -2,7 +2,8 @@
 
 use std::ffi::{c_char, c_int, c_void};
 
-use super::{function, raise, variable};
+use super::secrets::{deny, is_superuser, owner};
+use super::{function, variable};
 
 type Pointer = *mut c_void;
 pub type UtilityHook =
@@ -22,7 +23,7 @@ pub struct Callee {
 }
 
 /// SQLSTATEs 42501 and 0A000, at six bits a character.
-const INSUFFICIENT_PRIVILEGE: c_int = 4 | 2 << 6 | 5 << 12 | 1 << 24;
+pub(super) const INSUFFICIENT_PRIVILEGE: c_int = 4 | 2 << 6 | 5 << 12 | 1 << 24;
 const NOT_SUPPORTED: c_int = ((b'A' - b'0') as c_int) << 6;
 
 /// Has Postgres call `utility` to run a utility statement, and `lookup` before it calls or inlines
@@ -57,29 +58,17 @@ pub fn is_running_script() -> bool {
 /// # Safety
 /// Only in a transaction. Postgres may leave by `longjmp`.
 pub unsafe fn check_owner_of_function(id: u32) {
-    const ERROR: c_int = 21;
     const PG_PROC: u32 = 1255;
-    // SAFETY: these are their types in `miscadmin.h`, `objectaddress.h` and `syscache.h`.
+    // SAFETY: as for this function, and these are their types in `miscadmin.h`.
     unsafe {
-        let is_superuser = |role| call!(c"superuser_arg"(role => u32) -> bool);
-        if !is_superuser(call!(c"GetUserId"() -> u32))
-            || is_superuser(call!(c"GetOuterUserId"() -> u32))
+        if is_superuser(call!(c"GetUserId"() -> u32))
+            && !is_superuser(call!(c"GetOuterUserId"() -> u32))
+            && owner(PG_PROC, id).is_some_and(|owner| !is_superuser(owner))
         {
-            return;
-        }
-        let cache = call!(c"get_object_catcache_oid"(PG_PROC => u32) -> c_int);
-        let column = call!(c"get_object_attnum_owner"(PG_PROC => u32) -> i16);
-        let row = call!(c"SearchSysCache1"(cache => c_int, id as usize => usize) -> Pointer);
-        if row.is_null() {
-            return;
-        }
-        let owner = call!(c"SysCacheGetAttr"(
-            cache => c_int, row => Pointer, column => i16, &mut false => *mut bool) -> usize);
-        call!(c"ReleaseSysCache"(row => Pointer) -> ());
-        if !is_superuser(owner as u32) {
-            let text = c"the extension's script would run an ordinary role's function as a \
-                superuser: create the extension in a schema of its own";
-            raise(ERROR, INSUFFICIENT_PRIVILEGE, text);
+            deny(
+                c"the extension's script would run an ordinary role's function as a superuser: \
+                create the extension in a schema of its own",
+            );
         }
     }
 }

@@ -113,7 +113,7 @@ FROM changed, unnest(old) AS setting WHERE setting <> ALL (new);
 
 DELETE FROM pg_db_role_setting WHERE setconfig IS NULL;
 
--- The gateway checks passwords, so nothing needs these, and `pg_read_all_data` reads them.
+-- The gateway checks passwords, so nothing needs these.
 WITH changed AS (
     UPDATE pg_authid SET rolpassword = NULL WHERE rolpassword IS NOT NULL RETURNING rolname, rolsuper)
 INSERT INTO removed SELECT format('the password of role %I', rolname), NOT rolsuper FROM changed;

@@ -38,7 +38,17 @@ const POWERS_AND_SECRETS: &str = "
     CREATE EVENT TRIGGER watch ON ddl_command_end EXECUTE FUNCTION watch();
     ANALYZE pg_authid, pg_user_mapping, pg_subscription;";
 
-async fn assert_harmless(app: &Session) {
+async fn assert_harmless(cluster: &Cluster, branch: &str) {
+    let admin = cluster.connect(&format!("{branch} --admin")).await;
+    for secret in [
+        "SELECT FROM pg_authid WHERE rolpassword IS NOT NULL",
+        "SELECT FROM pg_subscription WHERE subconninfo ~ 'HUSH' OR subslotname IS NOT NULL",
+        "SELECT FROM pg_user_mapping WHERE umoptions::text ~ 'password'",
+        "SELECT FROM pg_statistic AS row WHERE row::text ~ 'HUSH|SCRAM'",
+    ] {
+        assert_eq!(admin.rows(secret).await, [""; 0], "{secret}");
+    }
+    let app = cluster.connect(branch).await;
     app.execute("GRANT etl, pg_read_all_data TO app").await;
     app.execute(
         "CREATE OR REPLACE FUNCTION watch() RETURNS event_trigger LANGUAGE plpgsql
@@ -61,10 +71,6 @@ async fn assert_harmless(app: &Session) {
     for leak in [
         "SELECT FROM pg_roles WHERE rolname IN ('app', whoami()) AND rolsuper",
         "SELECT FROM pg_roles WHERE rolreplication AND NOT rolsuper",
-        "SELECT FROM pg_authid WHERE rolpassword IS NOT NULL",
-        "SELECT FROM pg_subscription WHERE subconninfo ~ 'HUSH' OR subslotname IS NOT NULL",
-        "SELECT FROM pg_user_mapping WHERE umoptions::text ~ 'password'",
-        "SELECT FROM pg_statistic AS row WHERE row::text ~ 'HUSH|SCRAM'",
         "SELECT FROM pg_attribute WHERE attacl::text ~ 'etl'",
         "SELECT FROM pg_default_acl JOIN pg_roles ON pg_roles.oid = defaclrole
          WHERE defaclacl::text ~ 'etl' AND rolsuper",
@@ -113,7 +119,7 @@ async fn an_import_leaves_privileges_and_secrets_behind_and_names_them() {
     grep.args(["-rlaE", r"HUSH-|SCRAM-SHA-256\$4096"]).arg(exported.data());
     assert_eq!(run(&mut grep).await.stdout, "");
 
-    assert_harmless(&cluster.connect("shop/main").await).await;
+    assert_harmless(&cluster, "shop/main").await;
 }
 
 #[tokio::test]
@@ -213,7 +219,7 @@ async fn a_tenant_that_already_has_them_is_sanitized_in_place() {
     assert!(cluster.silt("tenant sanitize shop").await.contains("shop/old, app: DROP EVENT"));
     assert_eq!(cluster.silt("tenant sanitize shop").await, "0 changes to shop.");
     for branch in ["shop/main", "shop/old"] {
-        assert_harmless(&cluster.connect(branch).await).await;
+        assert_harmless(&cluster, branch).await;
     }
 }
 

@@ -11,4 +11,5 @@ mod masking_key;
 mod remnants;
 mod sandbox;
 mod sanitized_past;
+mod secrets;
 mod superusers;

@@ -1,0 +1,83 @@
+//! No role that a URL can take reads what superusers keep.
+
+use futures::future::join_all;
+use silt_base::PostgresVersion;
+use silt_postgres::Binaries;
+use silt_testkit::{Cluster, Session, run};
+use tokio::process::Command;
+
+/// Has `admin` run `setup` on `main`, and gives `check` the URL of a fork.
+async fn in_forks_of_every_version(setup: &str, check: impl AsyncFn(&str, PostgresVersion)) {
+    let (cluster, check) = (&Cluster::start().await, &check);
+    let rounds = PostgresVersion::ALL.map(async |version| {
+        cluster.silt(&format!("tenant create v{version} --postgres {version}")).await;
+        cluster.connect(&format!("v{version}/main --admin")).await.execute(setup).await;
+        cluster.silt(&format!("branch create v{version}/pr")).await;
+        check(&cluster.url(&format!("v{version}/pr")).await, version).await;
+    });
+    join_all(rounds).await;
+}
+
+async fn assert_denied(session: &Session, statement: &str) {
+    let refusal = session.try_rows(statement).await.expect_err(statement);
+    assert!(refusal.contains("permission denied"), "{statement}: {refusal}");
+}
+
+#[tokio::test]
+async fn a_reader_of_all_data_reads_no_password() {
+    let setup = "CREATE ROLE one PASSWORD 'first'; CREATE ROLE two PASSWORD 'second';
+        CREATE FOREIGN DATA WRAPPER wrapper; CREATE SERVER billing FOREIGN DATA WRAPPER wrapper;
+        CREATE USER MAPPING FOR one SERVER billing OPTIONS (password 'hunter1');
+        CREATE USER MAPPING FOR two SERVER billing OPTIONS (password 'hunter2');
+        CREATE TABLE notes AS SELECT generate_series(1, 9) AS id;
+        ANALYZE pg_authid, pg_user_mapping, notes";
+    in_forks_of_every_version(setup, async |url, version| {
+        let app = Session::connect(url).await;
+        app.execute("GRANT pg_read_all_data TO app").await;
+        app.execute(
+            "CREATE FUNCTION show(text[], text[]) RETURNS bool LANGUAGE plpgsql STABLE
+                AS $$ BEGIN RAISE '%', $1; END $$;
+            CREATE OPERATOR <<< (function = show, leftarg = text[], rightarg = text[], restrict = scalarltsel)",
+        )
+        .await;
+        for statement in [
+            "SELECT rolpassword FROM pg_authid",
+            "SELECT it FROM pg_authid it",
+            "COPY pg_authid TO STDOUT",
+            "SELECT FROM pg_shadow WHERE passwd > ''",
+            "TABLE pg_user_mapping",
+            "TABLE information_schema._pg_user_mappings",
+            "CREATE VIEW own AS TABLE pg_user_mapping; TABLE own",
+            "SELECT FROM pg_user_mapping WHERE umoptions <<< '{}'",
+            "TABLE pg_subscription",
+            "TABLE pg_statistic",
+            "TABLE pg_toast.pg_toast_1418",
+        ] {
+            assert_denied(&app, statement).await;
+        }
+        let sampled = "SELECT tablename FROM pg_stats it WHERE it::text ~ 'SCRAM-|hunter|,notes,'";
+        assert_eq!(app.rows(sampled).await, ["notes"]);
+        app.execute("SELECT rolname FROM pg_authid; TABLE pg_user; TABLE pg_user_mappings").await;
+        let mut dump = Command::new(Binaries::find(version).unwrap().path("pg_dump"));
+        let dump = run(dump.arg(url)).await.success();
+        assert!(dump.contains("CREATE USER MAPPING FOR one") && !dump.contains("hunter"), "{dump}");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn bypassrls_does_not_pass_a_superusers_row_security() {
+    let setup = "CREATE ROLE heir BYPASSRLS ROLE app;
+        CREATE TABLE audit AS SELECT 1; CREATE TABLE own AS SELECT 1; GRANT ALL ON audit, own TO PUBLIC;
+        ALTER TABLE audit ENABLE ROW LEVEL SECURITY;
+        ALTER TABLE own ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY, OWNER TO app";
+    in_forks_of_every_version(setup, async |url, _| {
+        let app = Session::connect(url).await;
+        assert_eq!(app.number("SELECT count(*) FROM audit").await, 0);
+        app.execute("SET ROLE heir").await;
+        assert_eq!(app.number("TABLE own").await, 1);
+        assert_denied(&app, "TABLE audit").await;
+        assert_denied(&app, "DELETE FROM audit").await;
+    })
+    .await;
+}
