@@ -10,9 +10,9 @@ use std::os::unix::fs::PermissionsExt;
 use silt_base::{Context, Error, Lsn, Result};
 
 use super::contents::{Contents, path_of};
-use super::sanitizer::{self, REFUSE_INIT_FORKS, SuperuserAccess};
+use super::sanitizer::{self, Origin, REFUSE_INIT_FORKS, SuperuserAccess};
 use super::staging::{RECOVERY_SIGNAL, ROLES, STANDBY_SIGNAL, StagingDirectory, TEMPLATE_DATABASE};
-use super::{ADMIN_ROLE, APP_DATABASE, APP_ROLE, Sanitizer, checksums};
+use super::{APP_DATABASE, Sanitizer, checksums};
 use crate::RelationFile;
 use crate::directory::control::ControlFile;
 use crate::directory::path::PREPARED;
@@ -29,6 +29,7 @@ const LEFT_BEHIND: [&str; 4] =
 
 /// Postgres gives its first role the OID 10, and what users make OIDs from 16384 on.
 const FIRST_SUPERUSER: &str = "SELECT rolname FROM pg_authid WHERE oid = 10";
+const APP: &str = "SELECT rolsuper FROM pg_authid WHERE rolname = 'app'";
 /// A connection limit of -2 marks a database that is half dropped.
 const DATABASES: &str = "SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
 const TABLE_COUNT: &str = "SELECT count(*) FROM pg_class WHERE oid >= 16384 AND relkind = 'r'";
@@ -59,7 +60,10 @@ pub fn adopt(
     }
     let mut removed = sanitizer.clear_catalogs(staging)?;
 
-    let first = staging.query(TEMPLATE_DATABASE, FIRST_SUPERUSER)?.concat();
+    let origin = Origin {
+        first_superuser: staging.query(TEMPLATE_DATABASE, FIRST_SUPERUSER)?.concat(),
+        was_app_superuser: staging.query(TEMPLATE_DATABASE, APP)?.pop().map(|it| it == "true"),
+    };
     let mut databases = staging.query(TEMPLATE_DATABASE, DATABASES)?;
     let mut script = ["SET search_path = pg_catalog;\n", ADOPT_CLUSTER, ROLES].join("\n");
     if !databases.iter().any(|name| name == MAINTENANCE_DATABASE) {
@@ -73,8 +77,7 @@ pub fn adopt(
         let tables = count_tables(staging, &name).context(format_args!("database {name:?}"))?;
         counted.push(Adopted { name, tables });
     }
-    let heir = if first == ADMIN_ROLE { APP_ROLE } else { &first };
-    removed.extend(sanitizer.sanitize(staging, Some(heir))?);
+    removed.extend(sanitizer.sanitize(staging, Some(&origin))?);
     if control.is_standby {
         for database in staging.rows(TEMPLATE_DATABASE.as_bytes(), "", sanitizer::DATABASES)? {
             staging.run_script(&database, ADVANCE_SEQUENCES)?;

@@ -1,12 +1,21 @@
 -- Passes on what superusers own in one database: the first superuser's to its heir, and the
 -- others' to `app`. Functions in untrusted languages stay with superusers, and so do the members of
--- extensions, except for tables and views: those run code as their owner. Forced row security
--- applies to `app`, so there an import gives views and `SECURITY DEFINER` functions a role of their own.
+-- extensions, except for tables and views: those run code as their owner. Where that
+-- would change what row security shows, an import has `silt_definer` stand in for `app`.
 DO $$
 DECLARE
     first_heir name :=
-        convert_from(decode(current_setting('silt.heir'), 'hex'), getdatabaseencoding());
+        convert_from(decode(current_setting('silt.first_superuser'), 'hex'), getdatabaseencoding());
     is_import boolean := first_heir <> '';
+    has_heir boolean := first_heir NOT IN ('', 'admin');
+    other_heir name := CASE
+        WHEN NOT is_import OR current_setting('silt.app') = 'superuser' THEN 'app'
+        WHEN current_setting('silt.app') = 'limited' THEN 'silt_definer'
+        WHEN EXISTS (SELECT FROM pg_class WHERE relforcerowsecurity) AND EXISTS (
+            SELECT FROM pg_authid WHERE rolsuper AND NOT (oid = 10 AND has_heir) AND oid IN (
+                SELECT relowner FROM pg_class WHERE relhasrules AND oid >= 16384
+                UNION SELECT proowner FROM pg_proc WHERE prosecdef)) THEN 'silt_definer'
+        ELSE 'app' END;
     object record;
     given bigint := 0;
 BEGIN
@@ -33,12 +42,7 @@ BEGIN
         -- `ALTER AGGREGATE` would want `*` for no arguments.
         SELECT CASE type WHEN 'statistics object' THEN 'statistics' WHEN 'aggregate' THEN 'routine'
                 ELSE type END AS type, identity, id,
-            CASE WHEN NOT is_import THEN 'app'
-                WHEN owner = 10 AND first_heir <> 'app' THEN first_heir
-                WHEN NOT EXISTS (SELECT FROM pg_class WHERE relforcerowsecurity) THEN 'app'
-                WHEN type IN ('view', 'materialized view')
-                    OR (catalog, id) IN (SELECT tableoid, oid FROM pg_proc WHERE prosecdef) THEN 'silt_definer'
-                ELSE 'app' END AS heir
+            CASE WHEN owner = 10 AND has_heir THEN first_heir ELSE other_heir END AS heir
         FROM owned, pg_identify_object(catalog, id, 0)
         WHERE owner IN (SELECT oid FROM pg_authid WHERE rolsuper)
             -- Lower numbers are built in. A source may have its data in the database `postgres`.
@@ -52,6 +56,10 @@ BEGIN
     LOOP
         IF object.heir = 'silt_definer' AND to_regrole('silt_definer') IS NULL THEN
             CREATE ROLE silt_definer BYPASSRLS;
+            -- As `roles.sql` has done for the source's roles.
+            IF current_setting('server_version_num')::int >= 160000 THEN
+                EXECUTE 'GRANT silt_definer TO silt_role_admin WITH ADMIN true, INHERIT false, SET false';
+            END IF;
         END IF;
         BEGIN
             SET LOCAL exit_on_error = off;
@@ -69,5 +77,11 @@ BEGIN
         COMMIT;
         given := given + 1;
     END LOOP;
+    -- Its views and functions must also reach what `app` makes in a superuser's stead.
+    IF (other_heir, current_setting('silt.app')) = ('silt_definer', 'new') AND to_regrole('silt_definer') IS NOT NULL THEN
+        FOR object IN SELECT unnest(ARRAY['TABLES', 'SEQUENCES', 'SCHEMAS']) AS kind LOOP
+            EXECUTE format('ALTER DEFAULT PRIVILEGES FOR ROLE app GRANT ALL ON %s TO silt_definer', object.kind);
+        END LOOP;
+    END IF;
     UPDATE removed SET what = format('the owner of %s objects of superusers', given) WHERE what = '';
 END $$;

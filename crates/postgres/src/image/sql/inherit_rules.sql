@@ -2,16 +2,21 @@
 -- since `app` would inherit them.
 DO $$
 DECLARE
-    heir oid := (SELECT oid FROM pg_authid WHERE rolname <> 'app'
-        AND textsend(rolname::text) = decode(current_setting('silt.heir'), 'hex'));
+    heir oid := (SELECT oid FROM pg_authid WHERE NOT rolsuper
+        AND textsend(rolname::text) = decode(current_setting('silt.first_superuser'), 'hex'));
+    former name;
     defaults record;
     item record;
 BEGIN
+    -- Row security never applied to these, nor to their views and functions.
+    FOR former IN
+        SELECT rolname FROM pg_authid
+        WHERE (oid = heir OR rolname = 'app' AND current_setting('silt.app') = 'superuser')
+            AND EXISTS (SELECT FROM pg_class WHERE relrowsecurity)
+    LOOP
+        EXECUTE format('ALTER ROLE %I BYPASSRLS', former);
+    END LOOP;
     IF heir IS NULL THEN RETURN; END IF;
-    -- Row security never applied to its views and functions.
-    IF EXISTS (SELECT FROM pg_class WHERE relrowsecurity) THEN
-        EXECUTE format('ALTER ROLE %s BYPASSRLS', heir::regrole);
-    END IF;
     FOR defaults IN
         SELECT format('ALTER DEFAULT PRIVILEGES FOR ROLE %s%s', role::regrole,
                 ' IN SCHEMA ' || nullif(defaclnamespace, 0)::regnamespace) AS command,

@@ -4,7 +4,7 @@ DO $$
 DECLARE
     heirs name[] := ARRAY(SELECT rolname FROM pg_authid
         WHERE NOT rolsuper AND rolname <> 'app' AND (rolname = 'silt_definer'
-            OR textsend(rolname::text) = decode(current_setting('silt.heir'), 'hex'))
+            OR textsend(rolname::text) = decode(current_setting('silt.first_superuser'), 'hex'))
         ORDER BY rolname <> 'silt_definer');
     heir name;
     owner name;
@@ -27,5 +27,9 @@ BEGIN
     LOOP
         EXECUTE format('GRANT CREATE ON TABLESPACE %I TO %I', space, heir);
     END LOOP;
+    -- The tenant's URLs are `app`'s, also if that has joined no owner.
+    IF current_setting('silt.app') = 'limited' AND NOT has_database_privilege('app', current_database(), 'connect') THEN
+        EXECUTE format('GRANT CONNECT ON DATABASE %I TO app', current_database());
+    END IF;
     PERFORM set_config('silt.former_superusers', heirs::text, false);
 END $$;

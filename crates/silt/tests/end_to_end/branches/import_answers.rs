@@ -2,7 +2,10 @@
 
 use std::fs;
 
-use silt_testkit::{Cluster, Session, until};
+use futures::future::join_all;
+use silt_postgres::Stock;
+use silt_testkit::{Cluster, Session, run, until};
+use tokio::process::Command;
 
 use super::import_sources::{COUNT, ORDERS, import, primary, standby_of};
 
@@ -140,4 +143,56 @@ async fn without_row_security_no_role_bypasses_it_and_a_function_stays_with_its_
     let app = cluster.connect("shop/main").await;
     app.execute("SELECT wipe()").await;
     assert_eq!(app.number("SELECT count(*) FROM pg_roles WHERE rolbypassrls > rolsuper").await, 0);
+}
+
+/// Imports a source whose first superuser is `first`, and has `app` give the `answers`.
+async fn assert_answers_of_app(first: &str, schema: &str, answers: &[(&str, &str)]) {
+    let (cluster, mut source) = (Cluster::start().await, Stock::new().unwrap());
+    run(Command::from(source.command("initdb")).args(["-N", "-U", first])).await.success();
+    source.start(&["fsync=off"]).unwrap();
+    let url = format!("postgresql:///postgres?user={first}&host={}", source.root().display());
+    Session::connect(&url).await.execute(schema).await;
+    cluster.silt(&format!("tenant import shop --from {url}")).await;
+    let app = cluster.connect("shop/main").await;
+    for (question, answer) in answers {
+        assert_eq!(app.value(question).await, *answer, "{first}: {question}");
+    }
+}
+
+#[tokio::test]
+async fn under_forced_row_security_a_superusers_function_stays_with_its_table() {
+    let schema = "CREATE TABLE notes (n serial); INSERT INTO notes VALUES (1);
+        ALTER TABLE notes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE VIEW every AS TABLE notes;
+        CREATE FUNCTION wipe() RETURNS void SECURITY DEFINER LANGUAGE sql
+            AS 'TRUNCATE notes RESTART IDENTITY'";
+    let migration = "ALTER TABLE notes ADD text text; CREATE TABLE later AS SELECT 2 AS n;
+        CREATE OR REPLACE VIEW every AS TABLE later; TABLE every";
+    let answers = [("TABLE every", "1"), ("SELECT wipe()", ""), (migration, "2")];
+    join_all(["app", "admin"].map(|first| assert_answers_of_app(first, schema, &answers))).await;
+}
+
+#[tokio::test]
+async fn a_first_superuser_app_keeps_its_default_privileges() {
+    let schema = "CREATE ROLE web; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO web";
+    let question = "CREATE TABLE later (); SELECT has_table_privilege('web', 'later', 'select')";
+    assert_answers_of_app("app", schema, &[(question, "t")]).await;
+}
+
+#[tokio::test]
+async fn a_sources_own_app_stays_under_row_security() {
+    let schema = "CREATE ROLE app; CREATE TABLE notes AS SELECT generate_series(1, 2) AS n;
+        GRANT SELECT ON notes TO app; REVOKE CONNECT ON DATABASE postgres FROM PUBLIC;
+        ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON notes USING (n = 1)";
+    let rounds =
+        [("postgres", "postgres"), ("admin", "silt_definer")].map(async |(first, heir)| {
+            let joined = format!("GRANT {heir} TO app; SELECT count(*) FROM notes");
+            assert_answers_of_app(
+                first,
+                schema,
+                &[("SELECT count(*) FROM notes", "1"), (&joined, "2")],
+            )
+            .await;
+        });
+    join_all(rounds).await;
 }
