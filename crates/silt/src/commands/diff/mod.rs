@@ -159,7 +159,9 @@ impl Diff {
     pub async fn run(self, context: &Context) -> Result<ExitCode> {
         let client = context.client()?;
         let (old, new) = tokio::try_join!(self.old.server(&client), self.new.server(&client))?;
-        let closed = old.databases.iter().find(|(_, is_open, _)| !is_open);
+        // Servers are often hardened by closing that template, which `app` can neither open nor change.
+        let closed =
+            old.databases.iter().find(|(name, is_open, _)| !is_open && name != "template1");
         // Two versions of `pg_dump` would word the same schema differently.
         let major = old.major.max(new.major);
         let (old, new) =

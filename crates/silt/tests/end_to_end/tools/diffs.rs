@@ -39,3 +39,15 @@ async fn the_tenants_own_pg_dump_comes_before_the_one_on_the_path() {
     let path = format!("{}:{}", programs.path().display(), std::env::var("PATH").unwrap());
     assert!(run(cluster.command(DIFF).env("PATH", path)).await.success().contains("the same"));
 }
+
+#[tokio::test]
+async fn a_closed_template1_is_named_and_passed_over() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    admin.execute("REVOKE CONNECT ON DATABASE template1 FROM PUBLIC").await;
+    cluster.silt("branch create shop/fork --from main").await;
+    let said = cluster.try_silt(DIFF).await;
+    assert!(said.stderr.contains("\"template1\" is closed"), "{said:?}");
+    assert!(said.success().contains("the same"));
+}
