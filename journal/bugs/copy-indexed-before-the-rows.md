@@ -14,5 +14,7 @@
 
 **Test.** `the_functions_of_an_index_find_all_rows_and_the_search_path`.
 
-**Left open.** Three cases fail the copy with Postgres's error. A function that reads its own table fails if that has another index already, since the planner then opens the unfinished one;
-`CREATE INDEX CONCURRENTLY` might do, but cannot share a transaction with the settings. One that reads another role's table lacks its grant. From 17 on, `ANALYZE` finds no short name in an expression's function.
+**The fix's own bugs** each failed the copy. A function that read its own table had the planner open the unfinished index, and one that read another role's table lacked its grant.
+After either error the index is built again with `CONCURRENTLY`, which hides it from the planner, while its owner is lent `pg_read_all_data`. Building it after the grants would put it under row security.
+From 17 on, `ANALYZE` found no short name in an expression's function; the table is then analyzed without its indexes.
+The test is `the_function_of_an_index_may_read_its_own_table_another_roles_or_a_short_name`.

@@ -110,7 +110,9 @@ pub fn schema_steps(mut entries: Vec<Entry>, late: &[LateIndex]) -> Vec<Step> {
                 .replace(&format!("FOR ROLE {ADMIN_ROLE} "), &format!("FOR ROLE {APP_ROLE} ")),
             _ => entry.create.clone(),
         };
-        let step = Some(Step::of_entry(phase, entry, create + &handover.unwrap_or_default()));
+        let is_late_index = entry.kind == "INDEX" && late.contains_key(&entry.oid);
+        let step = Step::of_entry(phase, entry, create + &handover.unwrap_or_default());
+        let step = Some(Step { is_late_index, ..step });
         steps.splice(..0, close);
         steps.extend(if is_schema { [step, open] } else { [open, step] }.into_iter().flatten());
     }

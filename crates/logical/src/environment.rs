@@ -80,6 +80,17 @@ impl Environment {
         enter(self.settings.iter()) + "SET LOCAL row_security = on;"
     }
 
+    /// Has the values that a transaction has for these settings last for the rest of its session.
+    pub fn keep(&self) -> String {
+        let names = self.settings.iter().map(|it| &*it.name).chain(["search_path"]);
+        String::from_iter(names.map(escape_literal).map(|name| {
+            format!(
+                "SELECT pg_catalog.set_config({name}, it, false)
+                FROM pg_catalog.current_setting({name}, true) it WHERE it IS NOT NULL;"
+            )
+        }))
+    }
+
     /// Like [`Self::for_queries`], for statements that also read the source's text.
     pub fn for_loading(&self) -> String {
         enter(self.settings.iter().filter(|it| !READ_CONSTANTS.contains(&&*it.name)))

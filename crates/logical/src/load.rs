@@ -19,11 +19,11 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::catalog::{Kind, Relation};
 use crate::connection::Session;
 use crate::plan::Plan;
-use crate::printable;
 use crate::reader::Reader;
 use crate::rehearsal::{PIPELINE, Target};
 use crate::rows::Range;
 use crate::step::{Phase, Step};
+use crate::{late_indexes, printable};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// A commit that writes WAL and leaves nothing. Once it is saved, so is every commit before it.
@@ -130,7 +130,7 @@ impl Plan {
             () = report => {}
         }
         progress(total, total);
-        self.finish(&session, workers).await
+        self.finish(target, &session, workers).await
     }
 
     /// All that reads the source. A table gets its indexes as soon as it has its rows.
@@ -190,7 +190,7 @@ impl Plan {
         stream::iter(sequences).map(copy).buffered(PIPELINE).try_collect().await
     }
 
-    async fn finish(&self, session: &Session, workers: &Workers) -> Result<()> {
+    async fn finish(&self, target: &Target, session: &Session, workers: &Workers) -> Result<()> {
         let relations = &self.snapshot.relations;
         let filled = relations.iter().filter(|it| it.kind == Kind::Table).map(|it| it.oid);
         let filled = HashSet::<_>::from_iter(filled);
@@ -198,7 +198,13 @@ impl Plan {
             Phase::Constraint(table) | Phase::Index(table) => !filled.contains(&table),
             phase => phase == Phase::AfterIndexes,
         };
-        in_order(session, self.steps.iter().filter(is_left)).await?;
+        let left = Vec::from_iter(self.steps.iter().filter(is_left));
+        for steps in left.chunk_by(|one, next| !one.is_late_index && !next.is_late_index) {
+            match steps {
+                [index] if index.is_late_index => self.build_late(target, session, index).await?,
+                _ => in_order(session, steps.iter().copied()).await?,
+            }
+        }
         workers.side_by_side(self.steps_of(Phase::ForeignKeys)).await?;
         in_order(session, self.masking.iter().flat_map(|it| &it.sequence_steps)).await?;
         let is_next = |step: &&Step| (Phase::AfterKeys..Phase::Views).contains(&step.phase);
@@ -206,9 +212,10 @@ impl Plan {
         refresh(session, self.steps_of(Phase::Views)).await?;
         let enter = &self.snapshot.environment.for_loading();
         let roots = relations.iter().filter(|it| it.kind != Kind::Sequence && it.root == it.oid);
-        all(roots
-            .map(async |it| workers.run(&it.name, &format!("{enter}ANALYZE {}", it.name)).await))
-        .await?;
+        let analyze = async |it: &Relation| {
+            workers.run(&it.name, &format!("{enter}{}", late_indexes::analyze(&it.name))).await
+        };
+        all(roots.map(analyze)).await?;
         in_order(session, self.steps.iter().filter(|it| it.phase >= Phase::Settings)).await?;
         session.run(SAVE).await
     }

@@ -61,6 +61,9 @@ pub struct Step {
     /// Without it, a table or a view is missing or behaves differently.
     #[serde(default)]
     pub is_essential: bool,
+    /// It builds a [`crate::definitions::LateIndex`].
+    #[serde(skip)]
+    pub is_late_index: bool,
     #[serde(skip)]
     pub entry: Option<Entry>,
 }

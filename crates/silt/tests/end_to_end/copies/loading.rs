@@ -29,6 +29,39 @@ async fn the_functions_of_an_index_find_all_rows_and_the_search_path() {
 }
 
 #[tokio::test]
+async fn the_function_of_an_index_may_read_its_own_table_another_roles_or_a_short_name() {
+    let values =
+        [("own", "(select max(id) from own)"), ("other", "(table secret)"), ("short", "same($1)")];
+    let tables = values.map(|(name, value)| {
+        format!(
+            "create table {name} (id int primary key); alter table {name} owner to clerk;
+            create function {name}_key(int) returns int immutable language plpgsql
+                as 'begin return {value}; end';
+            create index on {name} ({name}_key(id)); insert into {name} values (1);"
+        )
+    });
+    let schema = format!(
+        "create role clerk; create table secret as select 1; grant select on secret to clerk;
+        create function same(int) returns int immutable return $1; {}",
+        tables.concat()
+    );
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(&schema));
+    cluster.silt(&source.import("--postgres 18")).await;
+    let copy = cluster.connect("shop/main").await;
+    copy.execute("set enable_seqscan = off").await;
+    for (name, _) in values {
+        assert_eq!(
+            copy.number(&format!("select id from {name} where {name}_key(id) = 1")).await,
+            1
+        );
+    }
+    let valid = "select count(*) from pg_index where indexprs is not null and indisvalid";
+    assert_eq!(copy.number(valid).await, 3);
+    assert_eq!(copy.number("select count(*) from pg_stats where tablename = 'short'").await, 1);
+    assert_eq!(copy.value("select pg_has_role('clerk', 'pg_read_all_data', 'member')").await, "f");
+}
+
+#[tokio::test]
 async fn a_check_finds_its_owners_schema_and_may_read_the_table_of_another_role() {
     let schema = "create role clerk; create schema authorization clerk;
         create table banned (code text); grant select on banned to clerk;
