@@ -38,6 +38,13 @@ pub struct Entry {
     pub needs: Vec<i64>,
 }
 
+impl Entry {
+    pub fn description(&self) -> String {
+        let place = if self.schema.is_empty() { "" } else { " in " };
+        format!("{} {}{place}{}", self.kind.to_lowercase(), self.name, self.schema)
+    }
+}
+
 pub fn entries(archive: &[u8]) -> Result<Vec<Entry>> {
     let unknown =
         || Error::invalid("pg_dump wrote an unknown format, or a schema that is not UTF-8");

@@ -51,6 +51,10 @@ impl Environment {
         Ok(Self { hidden: hidden.collect(), settings })
     }
 
+    pub fn stored_values(&mut self) -> impl Iterator<Item = &mut String> {
+        self.settings.iter_mut().filter(|it| it.is_stored).map(|it| &mut it.value)
+    }
+
     pub fn omissions(&self) -> impl Iterator<Item = Omission> {
         let why = "the reading role or its URL has a value of its own, which hides it";
         self.hidden.iter().map(|it| Omission::new(&format!("the server's {}", it.name), why))

@@ -217,6 +217,7 @@ impl Plan {
         };
         all(roots.map(analyze)).await?;
         in_order(session, self.steps.iter().filter(|it| it.phase >= Phase::Settings)).await?;
+        self.record_exposure(&target.app).await?;
         session.run(SAVE).await
     }
 }

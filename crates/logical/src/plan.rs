@@ -25,7 +25,7 @@ const COMPUTING: [&str; 6] =
     ["CHECK CONSTRAINT", "CONSTRAINT", "FK CONSTRAINT", "INDEX", "INDEX ATTACH", "TABLE ATTACH"];
 
 /// Something of the source that the copy lacks.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Omission {
     pub(crate) what: String,
     pub(crate) why: String,
@@ -131,9 +131,9 @@ impl Plan {
         Ok(plan)
     }
 
-    async fn read_steps(&self) -> Result<Vec<Step>> {
-        let Snapshot { session: source, environment, .. } = &self.snapshot;
-        let (mut entries, mut steps, settings, inherited, keys, views, particulars) = tokio::try_join!(
+    async fn read_steps(&mut self) -> Result<Vec<Step>> {
+        let source = &self.snapshot.session;
+        let (mut entries, mut steps, mut settings, inherited, keys, views, particulars) = tokio::try_join!(
             self.snapshot.schema(self.version, &self.strays),
             source.rows::<Step>(include_str!("sql/roles.sql")),
             source.rows::<Step>(include_str!("sql/settings.sql")),
@@ -143,6 +143,8 @@ impl Plan {
             source.row::<Particulars>(include_str!("sql/particulars.sql")),
         )?;
         self.snapshot.check_schemas_unchanged().await?;
+        self.mask_schema(&mut entries, &mut settings).await?;
+        let environment = &self.snapshot.environment;
         let Particulars { detached, late_indexes } = particulars;
         entries.retain(|it| {
             !it.kind.ends_with(" ATTACH")
@@ -159,6 +161,26 @@ impl Plan {
         steps.extend(self.objects.memberships(&self.strays).chain([self.exemptions()]));
         steps.sort_by_key(|step| step.phase);
         Ok(steps)
+    }
+
+    async fn mask_schema(&mut self, entries: &mut [Entry], settings: &mut [Step]) -> Result<()> {
+        let Some(masking) = &self.masking else { return Ok(()) };
+        let definitions = entries.iter_mut().map(|it| (it.description(), &mut it.create));
+        let settings = settings.iter_mut().map(|it| (it.what.clone(), &mut it.sql));
+        let texts = Vec::from_iter(definitions.chain(settings));
+        let schema = Vec::from_iter(texts.iter().map(|(_, text)| text.as_str())).join("\n");
+        let quotes = masking.quotes(&self.snapshot, &schema).await?;
+        let mut notes = BTreeSet::new();
+        for (what, text) in texts {
+            notes.extend(quotes.mask(&what, text));
+        }
+        // The steps that store these have been named.
+        for value in self.snapshot.environment.stored_values() {
+            quotes.mask("", value);
+        }
+        self.omissions.retain(|it| !notes.contains(it));
+        self.omissions.extend(notes);
+        Ok(())
     }
 
     /// Plans anew, with `strays` taken for objects that belong to no extension.

@@ -74,8 +74,7 @@ impl Step {
     }
 
     pub fn of_entry(phase: Phase, entry: Entry, sql: String) -> Self {
-        let place = if entry.schema.is_empty() { "" } else { " in " };
-        let what = format!("{} {}{place}{}", entry.kind.to_lowercase(), entry.name, entry.schema);
+        let what = entry.description();
         let is_needed = !DISPENSABLE.contains(&&*entry.kind);
         let step = Self { entry: Some(entry), ..Self::new(phase, what, sql) };
         Self { is_essential: is_needed && !step.is_link(), ..step }

@@ -2,12 +2,16 @@
 
 mod alphabet;
 mod draft;
+mod exposure;
 mod hash;
+mod quotes;
 mod rules;
 mod schema;
+mod search;
 mod sequences;
 
 use std::collections::HashMap;
+use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use postgres_protocol::escape::escape_literal;
@@ -35,6 +39,8 @@ enum Treatment {
 struct Decision {
     quoted: String,
     treatment: Treatment,
+    /// `None` if the schema is not searched for its values.
+    form: Option<Form>,
     /// Where the file names the column, or else its table.
     place: Range<usize>,
 }
@@ -42,6 +48,9 @@ struct Decision {
 /// Rules that have been checked against a snapshot's schema.
 pub struct Masking {
     key: MaskingKey,
+    forgotten_key: MaskingKey,
+    /// How many may search the source side by side.
+    sessions: NonZeroUsize,
     /// By table and column. Any other table arrives empty.
     tables: HashMap<u32, HashMap<String, Decision>>,
     /// The tables and columns that have no rule.
@@ -51,10 +60,17 @@ pub struct Masking {
 }
 
 impl Masking {
-    pub async fn new(rules: &Rules, key: MaskingKey, snapshot: &Snapshot) -> Result<Self> {
+    pub async fn new(
+        rules: &Rules,
+        key: MaskingKey,
+        snapshot: &Snapshot,
+        sessions: NonZeroUsize,
+    ) -> Result<Self> {
         let schema = Schema::of(snapshot).await?;
-        let (unclassified, sequence_steps) = Default::default();
-        let mut masking = Self { key, tables: HashMap::new(), unclassified, sequence_steps };
+        let (tables, unclassified, sequence_steps) = Default::default();
+        let forgotten_key = MaskingKey::random();
+        let mut masking =
+            Self { key, forgotten_key, sessions, tables, unclassified, sequence_steps };
         let by_path =
             HashMap::<_, _>::from_iter(schema.tables.values().map(|it| (&it.relation.path, it)));
         for (namespace, tables) in &rules.schemas {
@@ -117,8 +133,13 @@ impl Masking {
                     self.sequence_steps.push(sequence.step(name, column).map_err(mistake)?);
                 }
             }
-            decisions
-                .insert(column.name.clone(), Decision { quoted: quoted.clone(), treatment, place });
+            let form = match &*column.base_type {
+                "bytea" => None,
+                "numeric" => Some(Form::Text),
+                _ => column.form(),
+            };
+            let decision = Decision { quoted: quoted.clone(), treatment, form, place };
+            decisions.insert(column.name.clone(), decision);
         }
         Ok(())
     }
@@ -131,7 +152,7 @@ impl Masking {
         snapshot: &Snapshot,
     ) -> Result<()> {
         for column in &table.columns {
-            let Decision { treatment, place, quoted } =
+            let Decision { treatment, place, quoted, .. } =
                 &self.tables[&table.relation.oid][&column.name];
             if let Treatment::Value(value) = treatment {
                 let cast = format!("SELECT {}::{}", escape_literal(value), column.type_name);
@@ -152,7 +173,7 @@ impl Masking {
         }
         let [table, referenced] =
             [key.table, key.referenced].map(|it| &schema.tables[&it].relation.name);
-        for (Decision { quoted, treatment, place }, other) in pairs() {
+        for (Decision { quoted, treatment, place, .. }, other) in pairs() {
             let why = match self.tables.get(&key.referenced).map(|columns| columns.get(other)) {
                 None => "whose table has no rules and would arrive empty",
                 Some(Some(other)) if other.treatment != *treatment => "so both need the same rule",

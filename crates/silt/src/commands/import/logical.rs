@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use silt_api::{
     Client, CreateTenant, DeleteIfUnused, FIRST_BRANCH, ReplaceBranch, ReplaceQuery, StopCompute,
-    Tenant, UndeleteBranch,
+    Tenant, UndeleteBranch, UrlQuery,
 };
 use silt_base::{Context, Error, PostgresVersion, Result, TenantId};
 use silt_logical::{Masking, MaskingKey, Plan, Rules, Server, Snapshot, Target};
@@ -34,6 +34,9 @@ pub struct Options {
     /// Replace `main` of an existing tenant, under the same URL, once the copy is whole
     #[arg(long, requires = "masked_or_not", conflicts_with_all = ["postgres", "shards", "history"])]
     pub refresh: bool,
+    /// Refresh with stricter rules, although forks and the former `main` keep what those now mask
+    #[arg(long, requires = "refresh")]
+    keep_earlier_copies: bool,
     /// The new tenant's major version [default: the source's]
     #[arg(long, value_name = "VERSION")]
     postgres: Option<PostgresVersion>,
@@ -64,6 +67,9 @@ impl Options {
         if self.refresh {
             let tenant = client.tenant(&wanted.name).await?;
             let (plan, _) = stop.interrupt(self.plan(source, Some(tenant.postgres))).await?;
+            if !self.keep_earlier_copies {
+                stop.interrupt(check_no_stricter(client, &tenant.name, &plan)).await?;
+            }
             return self.copy(client, &tenant.name, None, plan, stop).await.and(Ok(tenant));
         }
         let (plan, version) = stop.interrupt(self.plan(source, self.postgres)).await?;
@@ -89,8 +95,9 @@ impl Options {
         let rules = self.masking.as_deref().map(Rules::read).transpose()?;
         let snapshot = Snapshot::take(source).await?;
         let version = snapshot.version_for_copy(version)?;
+        let sessions = self.sessions.unwrap_or(SESSIONS);
         let masking = match rules {
-            Some(rules) => Some(Masking::new(&rules, masking_key()?, &snapshot).await?),
+            Some(rules) => Some(Masking::new(&rules, masking_key()?, &snapshot, sessions).await?),
             None => None,
         };
         let mut plan = Plan::new(snapshot, version, masking).await?;
@@ -129,6 +136,31 @@ impl Options {
         });
         load.await
     }
+}
+
+/// A refresh removes nothing that has arrived, and only the user can say whether that may stay.
+async fn check_no_stricter(client: &Client, tenant: &str, plan: &Plan) -> Result<()> {
+    let main = client.url(tenant, FIRST_BRANCH, UrlQuery::default()).await?.url.parse()?;
+    let purge = format!("run `silt tenant delete {tenant} --purge` and import again");
+    let stricter = plan.stricter_than(&main).await;
+    match stricter
+        .context("reading the earlier rules from `main`, which --keep-earlier-copies skips")?
+    {
+        None => eprintln!(
+            "warning: {tenant}/{FIRST_BRANCH} has no record of its rules. If these are stricter, its \
+             forks and its past keep what they now mask: to remove that, {purge}"
+        ),
+        Some(columns) if columns.is_empty() => {}
+        Some(columns) => {
+            return Err(Error::conflict(format_args!(
+                "nothing was copied, since these rules are stricter than the last for {}. Forks and \
+                 the former `main` would keep what has arrived. To remove that, {purge}. To keep it, \
+                 add --keep-earlier-copies",
+                columns.join(", ")
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// A first import was not asked to replace anything, so what was written to `main` meanwhile stays.

@@ -33,7 +33,7 @@ pub async fn import(cluster: &Cluster, source: &Hosted, rules: &str, options: &s
 }
 
 /// The cluster's top folders in which some file has `text`.
-fn folders_with(cluster: &Cluster, text: &str) -> BTreeSet<String> {
+pub fn folders_with(cluster: &Cluster, text: &str) -> BTreeSet<String> {
     let has_it = |bytes: Vec<u8>| memchr::memmem::find(&bytes, text.as_bytes()).is_some();
     let mut files = files_under(cluster.dir());
     files.retain(|file| std::fs::read(file).is_ok_and(has_it));

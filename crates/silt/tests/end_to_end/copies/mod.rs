@@ -7,6 +7,7 @@ mod differences;
 mod first_import;
 mod loading;
 mod masking;
+mod originals;
 mod parts;
 mod poolers;
 mod refreshing;

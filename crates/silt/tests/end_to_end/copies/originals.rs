@@ -1,0 +1,63 @@
+//! Originals that no row brings: those in the schema, and those of an earlier copy.
+
+use silt_testkit::Cluster;
+
+use super::Hosted;
+use super::masking::{folders_with, import};
+
+const USERS: &str = "create table users (email text, name text, phone bigint, plan text, town text);
+    insert into users values ('hunter@example.com', 'Ada O''Hunter', 447700912345, 'month', 'New York'),
+        ('other@example.com', 'New York', 1000, 'month', 'York');";
+
+fn rules(phone: &str) -> String {
+    format!(
+        "[public.users]\nemail = 'hash'\nname = 'hide'\nplan = 'hash'\ntown = 'keep'\nphone = '{phone}'"
+    )
+}
+
+#[tokio::test]
+async fn a_value_that_the_schema_quotes_is_masked_there_too() {
+    let schema = format!(
+        "{USERS} comment on table users is 'für Ada O''Hunter, who has 447700912345.';
+        create table tickets (assignee text default 'Hunter@example.com', size int default 1000);
+        create function is_banned(text) returns bool language sql as $$ select $1 = 'hunter@example.com' $$;
+        create view chosen as select date_trunc('month', '2020-02-02'::timestamp)::date from users
+            where phone = 447700912345 and town = 'New York' and is_banned(email);
+        alter database postgres set application_name = 'hunter@example.com'"
+    );
+    let (cluster, source) = tokio::join!(Cluster::start_embedded(), Hosted::with(&schema));
+    let said = import(&cluster, &source, &rules("hash"), "").await;
+    for note in [
+        "out a value of public.users.email in function is_banned",
+        "out the masking of a value of public.users.plan in view chosen",
+    ] {
+        assert!(said.stderr.contains(note), "{note}: {said:?}");
+    }
+    said.success();
+    let copy = cluster.connect("shop/main").await;
+    assert_eq!(copy.value("table chosen").await, "2020-02-01");
+    let ticket = "insert into tickets default values returning is_banned(lower(assignee)), size";
+    assert_eq!(copy.value(ticket).await, "t|1000");
+    cluster.silt(&format!("tenant export shop/main --to {}/export", cluster.dir().display())).await;
+    assert!(folders_with(&cluster, ", who has ").contains("export"));
+    for original in ["hunter", "Hunter", "447700912345"] {
+        assert_eq!(folders_with(&cluster, original).first(), None, "{original}");
+    }
+}
+
+#[tokio::test]
+async fn a_stricter_refresh_waits_for_a_choice() {
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(USERS));
+    cluster.silt(&source.import("")).await;
+    let refresh = async |phone, choice| {
+        import(&cluster, &source, &rules(phone), &format!("--refresh {choice}")).await
+    };
+    assert!(refresh("keep", "").await.failure().contains("public.users.email"));
+    refresh("keep", "--keep-earlier-copies").await.success();
+
+    let refusal = refresh("hide", "").await.failure();
+    assert!(refusal.contains("users.phone") && !refusal.contains("users.email"), "{refusal}");
+    let phones = "select count(phone) from users";
+    assert_eq!(cluster.connect("shop/main").await.number(phones).await, 2);
+    refresh("keep", "").await.success();
+}
