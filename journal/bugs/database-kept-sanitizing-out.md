@@ -10,4 +10,10 @@ Until that fork was deleted, the tenant's past stayed open.
 
 **Test.** `an_owner_keeps_sanitizing_out_of_no_database`.
 
-**Cost.** None. A fork can still have itself refused, as with a prepared transaction. The command names it, so that it can be deleted.
+**A fork could still have itself refused**, as with a prepared transaction. So a first run that fails only on unprotected forks now counts for the tenant, which closes those forks and the past.
+The test is `a_fork_that_fails_a_first_run_is_closed_with_the_past`.
+
+**Cost.** A fork on which a first run fails by mishap is closed until the run is repeated.
+
+**Left open.** Until an operator runs the command, the ways stay. To refuse forks' logins until then would stop every such tenant's CI at an upgrade.
+To run it unasked would end production's sessions, and drop its event triggers.

@@ -5,7 +5,9 @@ use std::io::{Seek, Write};
 
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use serde_json::json;
-use silt_api::{Branch, PostgresUrl, SanitizedBranch, SanitizingStep, UpdateTenant, UrlQuery};
+use silt_api::{
+    Branch, FIRST_BRANCH, PostgresUrl, SanitizedBranch, SanitizingStep, UpdateTenant, UrlQuery,
+};
 use silt_base::{Context as _, Error, ErrorKind, PostgresVersion, Result};
 use silt_postgres::directory::superuser_options;
 use silt_postgres::image::{CLOSE_DATABASES, OPEN_DATABASES, Sanitizer, SuperuserAccess};
@@ -50,7 +52,7 @@ impl Sanitize {
         client.update_tenant(tenant, &begun).await?;
         // Meanwhile, branches are forked from those that have not had their turn, or put back.
         let (mut listed, mut pending) = (HashSet::new(), Vec::new());
-        let mut has_round_changed = false;
+        let (mut has_round_changed, mut has_production_failed) = (false, false);
         loop {
             // A branch that was undeleted before a change came back open, and looks like a new fork.
             let may_skip = !std::mem::take(&mut has_round_changed);
@@ -96,6 +98,8 @@ impl Sanitize {
                     // One fork must not keep the others from being mended.
                     Err(error) if error.kind() != ErrorKind::NotFound => {
                         failures.push(format!("{path}: {error}"));
+                        has_production_failed |= name == FIRST_BRANCH
+                            || branches.iter().any(|it| it.name == *name && it.protected);
                     }
                     _ => {}
                 }
@@ -107,6 +111,14 @@ impl Sanitize {
             .collect::<String>();
         if !failures.is_empty() {
             eprint!("{lines}");
+            // A fork that has itself refused must keep neither its own ways open nor the past's.
+            if self.branch.is_none() && !has_production_failed {
+                if client.tenant(tenant).await?.needs_sanitizing {
+                    failures.push("Until then only `silt url --admin` opens them.".into());
+                }
+                let close = UpdateTenant { sanitized: true, ..Default::default() };
+                client.update_tenant(tenant, &close).await?;
+            }
             return Err(Error::conflict(format_args!(
                 "the other branches are sanitized; mend or delete these, and run this again:\n{}",
                 printable_lines(&failures.join("\n"))

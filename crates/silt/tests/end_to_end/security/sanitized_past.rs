@@ -41,7 +41,24 @@ async fn a_fork_of_a_sanitized_tenants_past_has_no_way_to_a_superuser() {
     assert_denied(&cluster.connect("shop/grandchild").await, BY_VIEW).await;
 }
 
-/// The past stays open until every branch is sanitized.
+#[tokio::test]
+async fn a_fork_that_fails_a_first_run_is_closed_with_the_past() {
+    let cluster = Cluster::builder().setting("SILT_PLANTED_BUG", "rows-of-0.1").start().await;
+    cluster.create_tenant("shop").await.execute("CREATE TABLE t ()").await;
+    let before = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+    cluster.silt("branch create shop/pr").await;
+    cluster.connect("shop/pr").await.execute("BEGIN; CREATE ROLE r; PREPARE TRANSACTION 'p'").await;
+    assert!(cluster.try_silt("tenant sanitize shop").await.failure().contains("shop/pr"));
+    assert_refused(&cluster, "shop/pr").await;
+    assert_refused(&cluster, &before).await;
+    cluster.connect("shop/main").await.execute("TABLE t").await;
+
+    cluster.connect("shop/pr --admin").await.execute("ROLLBACK PREPARED 'p'").await;
+    cluster.silt("tenant sanitize shop").await;
+    cluster.connect("shop/pr").await.execute("TABLE t").await;
+}
+
+/// The past stays open until `main` is sanitized.
 #[tokio::test]
 async fn an_owner_keeps_sanitizing_out_of_no_database() {
     let (cluster, app) = earlier_tenant().await;
