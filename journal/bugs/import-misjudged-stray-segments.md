@@ -13,6 +13,7 @@ For any other the import asks the database's `pg_class`. If no relation has that
 `a_stray_segment_of_a_relation_that_was_never_committed_is_named_and_left_behind`, `a_stray_segment_of_a_shared_catalog_or_in_a_closed_database_is_no_orphan`.
 
 **Cost.** The copy's files are listed twice, and Postgres starts twice more for each such segment. Not timed.
-Two strays that hold nothing of value are refused too, until they are removed by hand: that of an invalid index, which `CREATE INDEX CONCURRENTLY` has in
+Two strays that hold nothing of value were still refused at first: that of an invalid index, which `CREATE INDEX CONCURRENTLY` has in
 `pg_class` while it builds, and one that an interrupted `ALTER DATABASE SET TABLESPACE` left in another tablespace. Both were seen with files placed by hand.
+The import now also asks for `indisvalid` and the tablespace: `a_stray_segment_of_an_invalid_index_or_in_another_tablespace_is_left_behind`.
 A copy that lacks the end of a relation, with no segment after it, is still taken as Postgres takes it, unless [a manifest](import-took-a-cut-backup.md) has its length.

@@ -104,9 +104,10 @@ fn drop_orphaned_strays(staging: &StagingDirectory) -> Result<Vec<String>> {
     Ok(lines)
 }
 
-/// Whether no relation of its database has a file of that number, in any tablespace.
+/// Whether no relation has that file, or only an invalid index, which no query reads.
 fn is_orphan(staging: &StagingDirectory, file: RelationFile) -> Result<bool> {
-    let (first, RelationFile { database, number, .. }) = (TEMPLATE_DATABASE.as_bytes(), file);
+    let (first, RelationFile { tablespace, database, number, .. }) =
+        (TEMPLATE_DATABASE.as_bytes(), file);
     let named =
         format!("SELECT datname FROM pg_database WHERE oid = '{database}' AND datconnlimit <> -2");
     let name = match database {
@@ -114,8 +115,12 @@ fn is_orphan(staging: &StagingDirectory, file: RelationFile) -> Result<bool> {
         _ => staging.rows(first, "", &named)?.pop(),
     };
     let Some(name) = name else { return Ok(true) };
-    let users =
-        format!("SELECT relname FROM pg_class WHERE pg_relation_filenode(oid) = '{number}'");
+    let users = format!(
+        "SELECT relname FROM pg_class c JOIN pg_database ON datname = current_database()
+        WHERE pg_relation_filenode(c.oid) = '{number}'
+            AND coalesce(nullif(reltablespace, 0), dattablespace) = '{tablespace}'
+            AND c.oid NOT IN (SELECT indexrelid FROM pg_index WHERE NOT indisvalid)"
+    );
     Ok(staging.rows(&name, "", &users)?.is_empty())
 }
 

@@ -160,6 +160,35 @@ async fn a_stray_segment_of_a_relation_that_was_never_committed_is_named_and_lef
     assert_eq!(cluster.connect("shop/main").await.number("SELECT count(*) FROM t").await, 1000);
 }
 
+/// As `CREATE INDEX CONCURRENTLY` and an interrupted `ALTER DATABASE SET TABLESPACE` can leave them.
+#[tokio::test]
+async fn a_stray_segment_of_an_invalid_index_or_in_another_tablespace_is_left_behind() {
+    let (cluster, (mut source, _)) = tokio::join!(Cluster::start(), stock());
+    let session = Session::connect(&url(&source, "postgres", "postgres")).await;
+    session.execute("SET allow_in_place_tablespaces = on").await;
+    session.execute("CREATE TABLESPACE other LOCATION ''").await;
+    let schema =
+        "CREATE TABLE t TABLESPACE other AS SELECT 1 AS id; CREATE INDEX building ON t (id);
+        UPDATE pg_index SET indisvalid = false, indisready = false WHERE indrelid = 't'::regclass";
+    session.execute(schema).await;
+    let index = session.value("SELECT pg_relation_filepath('building')").await;
+    let table = session.value("SELECT pg_relation_filepath('t')").await;
+    let namesake = session.value("SELECT 'base/5/' || pg_relation_filenode('t')").await;
+    source.stop().unwrap();
+    let place = |file: &str| {
+        let stray = source.data().join(format!("{file}.1"));
+        std::fs::copy(source.data().join(&index), &stray).unwrap();
+        source.take_files().unwrap();
+        stray
+    };
+    let [.., own] = [&*index, &namesake, &table].map(place);
+    let refusal = cluster.try_silt(&import(&source)).await.failure();
+    assert!(refusal.contains(&format!("{table}.1 follows a segment")), "{refusal}");
+    std::fs::remove_file(own).unwrap();
+    cluster.silt(&import(&source)).await;
+    assert_eq!(cluster.connect("shop/main").await.number("TABLE t").await, 1);
+}
+
 /// `pg_class` does not have the number of a mapped catalog's file, and nobody enters `template0`.
 #[tokio::test]
 async fn a_stray_segment_of_a_shared_catalog_or_in_a_closed_database_is_no_orphan() {
