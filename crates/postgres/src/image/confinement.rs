@@ -3,12 +3,15 @@
 //! A source can make a Postgres that opens it run any code, and that Postgres may be running as the
 //! operator. So on a kernel without Landlock nothing is run.
 
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use landlock::{
     ABI, Access, AccessFs, AccessNet, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus,
     Scope, path_beneath_rules,
 };
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use silt_base::{Error, Result};
 use silt_sandbox::Isolation;
 
@@ -21,6 +24,11 @@ const SYSTEM: [&str; 13] = [
     "/bin", "/lib", "/lib64", "/usr/bin", "/usr/lib", "/usr/lib64", "/usr/local/lib", "/usr/share",
     "/dev/urandom", "/etc/ld.so.cache", "/etc/localtime", "/etc/nsswitch.conf", "/etc/passwd",
 ];
+
+/// Twice Postgres's largest file.
+const FILE_BYTES_MAX: u64 = 2 << 30;
+/// A small machine may have swap, and not all that is mapped is used.
+const MEMORY_BYTES_MIN: u64 = 4 << 30;
 
 /// What a program may use outside its directory, where it can write nothing.
 pub enum Reach<'a> {
@@ -52,6 +60,30 @@ pub fn within<T: Send>(
     };
     let outcome = std::thread::scope(|scope| scope.spawn(confined).join());
     outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Gives `command` half of the machine's memory, by limits that take no privilege. They hold for
+/// each process, so it gets no second one unless it `needs_shell`.
+#[allow(unsafe_code)]
+pub fn limit(command: &mut Command, needs_shell: bool) {
+    // SAFETY: it only returns a number.
+    let [pages, page_bytes] = [libc::_SC_PHYS_PAGES, libc::_SC_PAGESIZE]
+        .map(|name| unsafe { libc::sysconf(name) } as u64);
+    let processes = getrlimit(Resource::Nproc).current.unwrap_or(u16::MAX.into());
+    let limits = [
+        (Resource::As, (pages.saturating_mul(page_bytes) / 2).max(MEMORY_BYTES_MIN)),
+        (Resource::Core, 0),
+        (Resource::Fsize, FILE_BYTES_MAX),
+        (Resource::Nproc, if needs_shell { processes } else { 0 }),
+    ];
+    let set = move || {
+        limits.into_iter().try_for_each(|(resource, limit)| {
+            let limit = Some(limit.min(getrlimit(resource).current.unwrap_or(u64::MAX)));
+            Ok(setrlimit(resource, Rlimit { current: limit, maximum: limit })?)
+        })
+    };
+    // SAFETY: it makes only system calls, and allocates nothing.
+    unsafe { command.pre_exec(set) };
 }
 
 /// Landlock governs neither Unix sockets, on which the caller's service manager or Docker listens,

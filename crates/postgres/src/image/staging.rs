@@ -142,7 +142,8 @@ impl StagingDirectory {
         fs::File::create_new(&signal)?;
         self.binaries.account().take(&signal)?;
         let recover = |target: &str| {
-            self.run("postgres", |postgres| {
+            // Even this `restore_command` takes a shell.
+            self.run_postgres(true, |postgres| {
                 postgres.args([
                     "--single",
                     "-c",
@@ -184,16 +185,17 @@ impl StagingDirectory {
         self.root.path()
     }
 
-    fn run(
+    fn run_postgres(
         &self,
-        program: &str,
+        needs_shell: bool,
         prepare: impl FnOnce(&mut Command) -> &mut Command,
     ) -> Result<String> {
-        let mut command = self.binaries.command(program);
+        let mut command = self.binaries.command("postgres");
         prepare(&mut command);
         if !self.is_hostile {
             return run(&mut command);
         }
+        confinement::limit(&mut command, needs_shell);
         let _library = pass_library(&mut command)?;
         confinement::within(self.root(), Reach::Programs(&self.binaries), || run(&mut command))
     }
@@ -204,7 +206,7 @@ impl SuperuserAccess for StagingDirectory {
         let mut input = tempfile::tempfile_in(self.root.path())?;
         input.write_all(script.as_bytes())?;
         input.rewind()?;
-        let printed = self.run("postgres", |postgres| {
+        let printed = self.run_postgres(false, |postgres| {
             postgres.args(["--single", "-j", "-c", "default_transaction_read_only=off"]);
             // Only a prepared transaction can hold a lock here, and it will not end.
             postgres.args(["-c", "lock_timeout=10ms", "-D"]).arg(self.data());

@@ -2,7 +2,6 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::os::unix::net::UnixListener;
 
-use rustix::process::{Pid, Signal, kill_process};
 use silt_base::planted;
 
 use super::*;
@@ -94,11 +93,13 @@ fn a_sources_postgres_cannot_reach_the_files_of_its_user() {
     cluster.binaries.account().take(&token).unwrap();
     let attacks = [
         format!("SELECT pg_read_file('{}');", token.display()),
-        format!("COPY (SELECT) TO PROGRAM 'cat > {}/new';", outside.path().display()),
+        format!("COPY (SELECT) TO '{}/new';", outside.path().display()),
     ];
     let strict = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
     let has_landlock = strict.handle_access(AccessFs::ReadFile).is_ok();
-    cluster.execute("postgres", "COPY (SELECT) TO PROGRAM 'cat > inside';").unwrap();
+    cluster
+        .execute("postgres", &format!("COPY (SELECT) TO '{}/inside';", cluster.data().display()))
+        .unwrap();
     for attack in &attacks {
         assert_eq!(cluster.execute("postgres", attack).is_err(), has_landlock, "{attack}");
     }
@@ -215,29 +216,31 @@ fn a_relation_reaches_as_far_as_its_first_segment_that_is_not_full() {
     assert!(refusal.contains("77777.4 follows a segment"), "{refusal}");
 }
 
-/// Known issue: nothing bounds what a source's code takes. This one takes next to nothing, and shows
-/// what it would be allowed.
 #[test]
-#[should_panic(expected = "a source's code has all the importer's memory, disk and processes")]
-fn a_sources_code_gets_only_a_share_of_the_importing_machine() {
+fn a_sources_code_starts_no_process_and_has_bounded_memory() {
     let cluster = new_cluster();
     // Writing a row would fail if the shell had already exited.
-    let linger = "COPY (SELECT WHERE false) TO PROGRAM 'sleep 600 >/dev/null 2>&1 & echo $! >pid';";
-    cluster.execute("postgres", linger).unwrap();
-    let pid = fs::read_to_string(cluster.data().join("pid")).unwrap().trim().parse().unwrap();
-    let bounds = |process: &str| {
-        let read = |name| fs::read_to_string(format!("/proc/{process}/{name}")).unwrap();
-        let names = ["data size", "address space", "file size", "processes"];
-        let limits = read("limits");
-        let is_named = |line: &&str| names.iter().any(|it| line.starts_with(&format!("Max {it}")));
-        (Vec::from_iter(limits.lines().filter(is_named).map(str::to_owned)), read("cgroup"))
+    let start = "COPY (SELECT WHERE false) TO PROGRAM 'true';";
+    let refusal = cluster.execute("postgres", start).unwrap_err().to_string();
+    assert!(refusal.contains("could not execute command"), "{refusal}");
+    cluster.trusted().execute("postgres", start).unwrap();
+
+    let mut shell = std::process::Command::new("sh");
+    confinement::limit(shell.args(["-c", "ulimit -Hv"]), false);
+    staging::run(&mut shell).unwrap().trim().parse::<u64>().unwrap();
+}
+
+/// Known issue: only each file's size is bounded. This source writes little, but far more than it has.
+#[test]
+#[should_panic(expected = "a source's code has all the importer's disk")]
+fn a_sources_code_gets_only_a_share_of_the_importing_machine() {
+    let cluster = new_cluster();
+    let write = |file| {
+        let rows = "SELECT repeat('x', 1 << 20) FROM generate_series(1, 32)";
+        format!("COPY ({rows}) TO '{}/{file}';\n\n", cluster.data().display())
     };
-    let (sources, importers) = (bounds(&format!("{pid}")), bounds("self"));
-    kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
-    assert_ne!(
-        sources, importers,
-        "a source's code has all the importer's memory, disk and processes"
-    );
+    let outcome = cluster.execute("postgres", &String::from_iter((0..4).map(write)));
+    assert!(outcome.is_err(), "a source's code has all the importer's disk");
 }
 
 /// A wrong offset finds no rows, and raises no error.

@@ -160,6 +160,8 @@ async fn a_sources_code_changes_no_files_mode_and_reaches_no_system_v_memory() {
     let (cluster, (mut source, _)) = tokio::join!(Cluster::start(), stock());
     source.stop().unwrap();
     fs::create_dir(source.data().join("pg_marker")).unwrap();
+    // Only the recovery of a standby may start programs.
+    fs::write(source.data().join("standby.signal"), "").unwrap();
     source.take_files().unwrap();
     let (real, home) = (silt_testkit::postgres_binaries(), tempfile::tempdir().unwrap());
     fs::set_permissions(home.path(), Permissions::from_mode(0o755)).unwrap();
