@@ -19,6 +19,9 @@ use super::{
     visibility_maps,
 };
 
+/// Rises with each change to how a copy is checked or prepared, so that no earlier one is resumed.
+const PREPARATION: u32 = 1;
+
 /// A private copy of a source, with Silt's roles and without the source's privileges and secrets.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PreparedCopy {
@@ -27,6 +30,8 @@ pub struct PreparedCopy {
     pub database: String,
     /// Each privilege, secret or stray segment that was left behind.
     pub removed: Vec<String>,
+    #[serde(default)]
+    preparation: u32,
     wanted_database: Option<String>,
     data: PathBuf,
     originals: Originals,
@@ -66,6 +71,7 @@ impl PreparedCopy {
             postgres,
             database: adoption::choose_database(databases, database, landed.as_deref())?,
             removed,
+            preparation: PREPARATION,
             wanted_database: database.map(String::from),
             source_fingerprint,
             fingerprint: fingerprint(&image)?,
@@ -79,6 +85,9 @@ impl PreparedCopy {
     /// Gives the very image that [`Self::make`] gave, if that was for the same arguments. Otherwise
     /// it fails with a conflict that says what has changed, or as unavailable if the source is away.
     pub fn reopen(&self, source: &Source, database: Option<&str>) -> Result<DirectoryImage> {
+        if self.preparation != PREPARATION {
+            return Err(Error::conflict("another release has prepared the copy"));
+        }
         if database != self.wanted_database.as_deref() {
             return Err(Error::conflict("another database was asked for"));
         }

@@ -184,3 +184,20 @@ async fn an_import_outlasts_its_controller_and_a_page_server() {
     assert!(child.wait().await.unwrap().success() && stored.exists());
     assert_eq!(cluster.connect("shop/main").await.number(TOTAL).await, 1);
 }
+
+#[tokio::test]
+async fn a_copy_that_an_earlier_release_prepared_is_not_resumed() {
+    let (cluster, (source, session)) = tokio::join!(Cluster::start_embedded(), primary(1));
+    session.execute(ACCOUNTS).await;
+    let import = Import::new(&cluster, url_of(&source));
+    import.kill_halfway().await;
+    let files = files_under(&import.work.data());
+    let file = files.iter().find(|it| it.ends_with("checkpoint.json")).unwrap();
+    let mut checkpoint: serde_json::Value =
+        serde_json::from_slice(&fs::read(file).unwrap()).unwrap();
+    checkpoint["copy"].as_object_mut().unwrap().remove("preparation");
+    fs::write(file, checkpoint.to_string()).unwrap();
+    session.execute(TRANSFER).await;
+    cluster.silt(&import.line).await;
+    assert_eq!(cluster.connect("shop/main").await.number(TOTAL).await, 1);
+}
