@@ -10,7 +10,7 @@ use std::os::unix::fs::PermissionsExt;
 use silt_base::{Context, Error, Lsn, Result};
 
 use super::contents::{Contents, path_of};
-use super::sanitizer::{self, Origin, REFUSE_INIT_FORKS, SuperuserAccess};
+use super::sanitizer::{self, Change, Origin, REFUSE_INIT_FORKS, SuperuserAccess};
 use super::staging::{RECOVERY_SIGNAL, ROLES, STANDBY_SIGNAL, StagingDirectory, TEMPLATE_DATABASE};
 use super::{APP_DATABASE, Sanitizer, checksums};
 use crate::RelationFile;
@@ -18,6 +18,8 @@ use crate::directory::control::ControlFile;
 use crate::directory::path::PREPARED;
 
 const ADOPT_CLUSTER: &str = include_str!("sql/adopt_cluster.sql");
+const RENAME_ADMIN: &str = include_str!("sql/rename_admin.sql");
+const ADOPT_MEMBERSHIPS: &str = include_str!("sql/adopt_memberships.sql");
 const TRY_COLLATIONS: &str = include_str!("sql/try_collations.sql");
 const ADVANCE_SEQUENCES: &str = include_str!("sql/advance_sequences.sql");
 
@@ -60,12 +62,21 @@ pub fn adopt(
     }
     let mut removed = sanitizer.clear_catalogs(staging)?;
 
+    let renamed = staging.rows(TEMPLATE_DATABASE.as_bytes(), RENAME_ADMIN, "TABLE renamed")?;
+    removed.extend(renamed.iter().map(|name| Change {
+        line: format!(
+            "role admin: it is no superuser, so it is now {}",
+            String::from_utf8_lossy(name)
+        ),
+        is_harmful: false,
+    }));
     let origin = Origin {
         first_superuser: staging.query(TEMPLATE_DATABASE, FIRST_SUPERUSER)?.concat(),
         was_app_superuser: staging.query(TEMPLATE_DATABASE, APP)?.pop().map(|it| it == "true"),
     };
     let mut databases = staging.query(TEMPLATE_DATABASE, DATABASES)?;
-    let mut script = ["SET search_path = pg_catalog;\n", ADOPT_CLUSTER, ROLES].join("\n");
+    let mut script =
+        ["SET search_path = pg_catalog;\n", ADOPT_CLUSTER, ROLES, ADOPT_MEMBERSHIPS].join("\n");
     if !databases.iter().any(|name| name == MAINTENANCE_DATABASE) {
         script += &format!("\nCREATE DATABASE {MAINTENANCE_DATABASE} TEMPLATE template0;\n");
         databases.push(MAINTENANCE_DATABASE.into());

@@ -11,7 +11,12 @@ DECLARE
     other_heir name := CASE
         WHEN NOT is_import OR current_setting('silt.app') = 'superuser' THEN 'app'
         WHEN current_setting('silt.app') = 'limited' THEN 'silt_definer'
-        WHEN EXISTS (SELECT FROM pg_class WHERE relforcerowsecurity) AND EXISTS (
+        -- `app` cannot join its own members.
+        WHEN EXISTS (
+            SELECT FROM pg_class JOIN pg_authid r ON r.oid = relowner
+            WHERE relforcerowsecurity
+                OR relrowsecurity AND NOT rolsuper AND rolname <> 'app' AND pg_has_role(r.oid, 'app', 'member')
+        ) AND EXISTS (
             SELECT FROM pg_authid WHERE rolsuper AND NOT (oid = 10 AND has_heir) AND oid IN (
                 SELECT relowner FROM pg_class WHERE relhasrules AND oid >= 16384
                 UNION SELECT proowner FROM pg_proc WHERE prosecdef)) THEN 'silt_definer'

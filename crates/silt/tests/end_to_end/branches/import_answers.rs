@@ -196,3 +196,39 @@ async fn a_sources_own_app_stays_under_row_security() {
         });
     join_all(rounds).await;
 }
+
+const GUARDED: &str = "CREATE TABLE notes AS SELECT generate_series(1, 3) AS n;
+    ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE VIEW shown AS SELECT count(*) FROM notes;
+    GRANT SELECT ON notes, shown TO PUBLIC";
+
+#[tokio::test]
+async fn an_ordinary_admin_keeps_its_members_and_its_row_security() {
+    let schema = format!(
+        "{GUARDED}; CREATE ROLE admin; CREATE ROLE web IN ROLE admin; ALTER VIEW shown OWNER TO admin;
+        CREATE POLICY few ON notes TO admin USING (n = 1)"
+    );
+    let as_web = "GRANT web TO app; SET ROLE web; SELECT count(*) FROM notes";
+    assert_answers_of_app("postgres", &schema, &[("TABLE shown", "1"), (as_web, "1")]).await;
+}
+
+#[tokio::test]
+async fn a_second_superusers_view_has_all_rows_of_a_member_of_app() {
+    let schema = format!(
+        "{GUARDED}; CREATE ROLE dba SUPERUSER; CREATE ROLE app; CREATE ROLE migrator IN ROLE app;
+        ALTER TABLE notes OWNER TO migrator; ALTER VIEW shown OWNER TO dba; REVOKE ALL ON notes FROM PUBLIC"
+    );
+    assert_answers_of_app("postgres", &schema, &[("TABLE shown", "3")]).await;
+}
+
+#[tokio::test]
+async fn app_can_revoke_a_membership_that_a_superuser_granted() {
+    let (cluster, directory) = (Cluster::start().await, Stock::new().unwrap());
+    cluster.silt("tenant create source --postgres 17").await;
+    let roles = "CREATE ROLE staff; CREATE ROLE web IN ROLE staff";
+    cluster.connect("source/main --admin").await.execute(roles).await;
+    cluster.silt(&format!("tenant export source/main --to {}", directory.data().display())).await;
+    cluster.silt(&import(&directory)).await;
+    let is_member = "SELECT pg_has_role('web', 'staff', 'usage')";
+    let change = format!("{is_member}; REVOKE staff FROM web; {is_member}");
+    assert_eq!(cluster.connect("shop/main").await.rows(&change).await, ["t", "f"]);
+}
