@@ -61,6 +61,8 @@ pub struct Relation {
     pub is_member: bool,
     /// Its topmost table, or one beneath that, hashes an enum, whose values get other OIDs in a copy.
     pub is_routed_by_oid: bool,
+    /// A generated column or a check calls a function that may read other tables.
+    pub may_look_up: bool,
 }
 
 impl Relation {

@@ -56,6 +56,7 @@ pub fn split_keys(steps: &mut Vec<Step>, keys: Vec<Key>) {
 /// From 17 on, Postgres builds it with a search path of its own, which only a function's overrides.
 #[derive(Deserialize)]
 pub struct LateIndex {
+    /// Its own, or that of its exclusion constraint.
     oid: u32,
     /// Gives those functions the session's search path.
     pin: String,
@@ -77,7 +78,7 @@ pub fn schema_steps(mut entries: Vec<Entry>, late: &[LateIndex]) -> Vec<Step> {
             ("ACL", ..) if entry.schema.is_empty() => Phase::SchemaPrivileges,
             ("ACL" | "DEFAULT ACL", ..) => Phase::Privileges,
             (_, Section::PreData, _) => Phase::BeforeRows,
-            ("INDEX", ..) if late.contains_key(&entry.oid) => Phase::AfterIndexes,
+            ("INDEX" | "CONSTRAINT", ..) if late.contains_key(&entry.oid) => Phase::AfterIndexes,
             // It reaches the table's children, which may still be loading.
             ("CONSTRAINT", ..) if entry.create.contains(" NOT VALID;") => Phase::AfterIndexes,
             ("CONSTRAINT", _, Some(table)) => Phase::Constraint(table),
@@ -100,7 +101,7 @@ pub fn schema_steps(mut entries: Vec<Entry>, late: &[LateIndex]) -> Vec<Step> {
         let (open, close) = is_first.then(|| open_schema(schema)).unzip();
         let create = match &*entry.kind {
             "ACL" => grants(&entry),
-            "INDEX" => match late.get(&entry.oid) {
+            "INDEX" | "CONSTRAINT" => match late.get(&entry.oid) {
                 Some(LateIndex { pin, unpin, .. }) => format!("{pin}{}{unpin}", entry.create),
                 None => entry.create.clone(),
             },

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use postgres_protocol::escape::escape_literal;
 use serde::Deserialize;
 use silt_base::{Context, Error, Result};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio_postgres::error::SqlState;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -139,7 +139,7 @@ impl Plan {
         &self,
         session: &Session,
         workers: &Workers,
-        tables: Vec<(&Relation, Vec<Range>)>,
+        mut tables: Vec<(&Relation, Vec<Range>)>,
     ) -> Result<()> {
         let source = &self.snapshot.session;
         let readers = &AtomicU64::new(tables.len() as u64 + 1);
@@ -148,9 +148,21 @@ impl Plan {
             1 => self.snapshot.check_labels_unchanged().await.and(source.end().await),
             _ => Ok(()),
         };
-        let tables = all(tables.into_iter().map(async |(table, ranges)| {
+        // A table whose functions may read others waits for the plain ones, and for its elders.
+        tables.sort_by_key(|(table, _)| table.may_look_up.then_some(table.oid));
+        let filled = &watch::Sender::new(0);
+        let tables = all(tables.into_iter().enumerate().map(async |(place, (table, ranges))| {
+            if table.may_look_up {
+                filled
+                    .subscribe()
+                    .wait_for(|count| *count >= place)
+                    .await
+                    .map(drop)
+                    .map_err(Error::internal)?;
+            }
             let copied = workers.copy(ranges).await;
             copied.context(format_args!("copying {}", printable(&table.name)))?;
+            filled.send_modify(|count| *count += 1);
             leave().await?;
             // Or every fork would set the same hint bits, and vacuum the same table.
             workers.run(&table.name, &format!("VACUUM (FREEZE) {}", table.name)).await?;

@@ -4,7 +4,8 @@ SELECT
     WHERE coalesce(indrelid, c.oid) IN (SELECT inhrelid FROM pg_inherits WHERE inhdetachpending)) AS detached,
     ARRAY(
         -- An index takes a function that is not marked immutable only inlined, which a setting prevents.
-        SELECT json_build_object('oid', objid::int8,
+        SELECT json_build_object('oid', coalesce(
+                (SELECT oid FROM pg_constraint WHERE conindid = objid AND contype = 'x'), objid)::int8,
             'pin', coalesce(string_agg(format('DO %L;', format(change, p.oid::regprocedure,
                 'IMMUTABLE SET search_path FROM CURRENT')), '') FILTER (WHERE lacks_path), ''),
             'unpin', coalesce(string_agg(format('DO %L;', format(change, p.oid::regprocedure,

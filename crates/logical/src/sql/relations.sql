@@ -12,7 +12,16 @@ SELECT c.oid::int8, c.reltype::int8 AS row_type, format('%I.%I', n.nspname, c.re
         SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e') AS is_member,
     root.oid IN (
         SELECT coalesce(pg_partition_root(partrelid), 0) FROM pg_partitioned_table JOIN pg_opclass o ON o.oid = ANY (partclass)
-        WHERE partstrat = 'h' AND opcintype = ANY ('{anyenum, anyarray, anyrange, record}'::regtype[])) AS is_routed_by_oid
+        WHERE partstrat = 'h' AND opcintype = ANY ('{anyenum, anyarray, anyrange, record}'::regtype[])) AS is_routed_by_oid,
+    c.oid IN (
+        SELECT coalesce(adrelid, conrelid, objid)
+        FROM pg_depend JOIN pg_proc p ON (p.tableoid, p.oid) = (refclassid, refobjid)
+        JOIN pg_language l ON l.oid = prolang
+        LEFT JOIN (pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum))
+            ON (d.tableoid, d.oid) = (classid, objid)
+        LEFT JOIN pg_constraint k ON (k.tableoid, k.oid) = (classid, objid)
+        -- In Postgres 14, a generated column itself depends on its functions.
+        WHERE lanpltrusted AND (attgenerated <> '' OR contype = 'c' OR objsubid > 0)) AS may_look_up
 FROM pg_class c
 JOIN pg_namespace n ON n.oid = c.relnamespace
 JOIN LATERAL (

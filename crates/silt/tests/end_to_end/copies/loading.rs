@@ -62,6 +62,22 @@ async fn the_function_of_an_index_may_read_its_own_table_another_roles_or_a_shor
 }
 
 #[tokio::test]
+async fn generated_columns_and_exclusion_constraints_wait_for_the_tables_that_they_read() {
+    let schema = "create function rate(int) returns int immutable language plpgsql
+            as 'begin return (select rate from public.rates where id = $1); end';
+        create table items (id int, rate int generated always as (rate(id)) stored);
+        create table slots (id int, exclude (rate(id) with =));
+        create domain slow as int check (pg_sleep(0.5) is not null);
+        create table rates (id int, rate slow); insert into rates values (1, 2), (2, 4);
+        insert into items values (1), (2); insert into slots values (1), (2)";
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    cluster.silt(&source.import("")).await;
+    let both = "set enable_seqscan = off;
+        select sum(rate), (select id from slots where rate(id) = 4) from items";
+    assert_eq!(cluster.connect("shop/main").await.value(both).await, "6|2");
+}
+
+#[tokio::test]
 async fn a_check_finds_its_owners_schema_and_may_read_the_table_of_another_role() {
     let schema = "create role clerk; create schema authorization clerk;
         create table banned (code text); grant select on banned to clerk;

@@ -1,0 +1,16 @@
+# A copy computed columns and constraints before the rows that they read
+
+**Found by** a model's outside test of copies and imports.
+
+**Showed.** A generated column whose function read another table was NULL, and such an exclusion constraint admitted a conflict.
+
+**Cause.** Tables load side by side, and [only plain indexes](copy-indexed-before-the-rows.md) waited for all of them.
+
+**Fix.** Exclusion constraints wait too. A table whose generated columns or checks call a function in SQL or PL/pgSQL is loaded after the others, the oldest first.
+
+**Left open.** No catalog says what such a function reads. A column is still computed too early if it reads its own table or a younger one of that kind, and it differs if those rows have changed since.
+`COPY` takes no value for a generated column.
+
+**Cost.** Such tables load one at a time. That was not timed.
+
+**Test.** `generated_columns_and_exclusion_constraints_wait_for_the_tables_that_they_read`.
