@@ -80,6 +80,7 @@ struct Refresh {
     owner: String,
     /// Forced row security passes over its owner in the source, but not over `app` in the copy.
     loses_exemption: bool,
+    is_of_member_of_app: bool,
     unfilled: Option<String>,
 }
 
@@ -96,6 +97,7 @@ impl Plan {
             LargeObject::all(source),
         )?;
         omissions.extend(source.rows::<Omission>(include_str!("sql/converted.sql")).await?);
+        omissions.extend(source.rows::<Omission>(include_str!("sql/freed.sql")).await?);
         omissions.extend(snapshot.environment.omissions());
         omissions.extend(masking.iter_mut().flat_map(|it| it.unclassified.drain(..)));
         if masking.is_some() && !large_objects.is_empty() {
@@ -209,26 +211,45 @@ impl Plan {
         let made = steps.iter().filter_map(|it| Some(it.entry_of_kind("MATERIALIZED VIEW")?.oid));
         let (made, enter) = (BTreeSet::from_iter(made), self.snapshot.environment.for_queries());
         let leave = steps.iter().find(|it| it.phase == Phase::MembershipsOfApp);
-        let refresh = |Refresh { name, owner, loses_exemption, unfilled, .. }| {
-            let all_rows = if loses_exemption { "SET LOCAL row_security = off;" } else { "" };
-            let mut sql = format!("{enter}{all_rows}REFRESH MATERIALIZED VIEW {name}");
-            if let Some(other) = unfilled {
-                let why =
-                    escape_literal(&format!("it reads {other}, which has not been populated"));
-                sql = format!("DO {}", escape_literal(&format!("BEGIN RAISE '%', {why}; END")));
-            }
-            // Row security must find `app` with the memberships that it has in the source.
-            if let Some(leave) = leave.filter(|_| owner == APP_ROLE) {
-                let options =
-                    if self.version.major() < 16 { "" } else { "WITH INHERIT true, SET true" };
-                let (leave, roles) = (leave.sql.trim_end_matches(';'), &self.snapshot.roles.made);
-                sql = format!("{leave}; {sql}; GRANT {} TO {APP_ROLE} {options}", roles.join(", "));
-            }
-            Step {
-                is_essential: true,
-                ..Step::new(Phase::Views, format!("the rows of {name}"), sql)
-            }
-        };
+        let leave = leave.map(|it| it.sql.trim_end_matches(';'));
+        // From 16 on, `app` cannot give itself members.
+        let joins =
+            steps.iter().filter(|it| it.phase == Phase::MembersOfApp && self.version.major() < 16);
+        let joins = String::from_iter(joins.map(|it| format!("{};", it.sql)));
+        let roles = self.snapshot.roles.made.join(", ");
+        let refresh =
+            |Refresh { name, owner, loses_exemption, is_of_member_of_app, unfilled, .. }| {
+                let may_be_thinned = loses_exemption || is_of_member_of_app && joins.is_empty();
+                let all_rows = if may_be_thinned { "SET LOCAL row_security = off;" } else { "" };
+                let mut sql = format!("{enter}{all_rows}REFRESH MATERIALIZED VIEW {name}");
+                if let Some(other) = unfilled {
+                    let why =
+                        escape_literal(&format!("it reads {other}, which has not been populated"));
+                    sql = format!("DO {}", escape_literal(&format!("BEGIN RAISE '%', {why}; END")));
+                }
+                // Row security must find `app` with the memberships that it has in the source.
+                if let Some(leave) = leave.filter(|_| owner == APP_ROLE) {
+                    let options =
+                        if self.version.major() < 16 { "" } else { "WITH INHERIT true, SET true" };
+                    sql = format!("{leave}; {sql}; GRANT {roles} TO {APP_ROLE} {options}");
+                } else if let Some(leave) = leave.filter(|_| is_of_member_of_app && !may_be_thinned)
+                {
+                    // Likewise its members. `app` can become one only before it has left that role.
+                    let swap = escape_literal(&format!("BEGIN {leave}; {joins} END"));
+                    sql = format!(
+                    "CREATE PROCEDURE pg_temp.swap() SECURITY DEFINER LANGUAGE plpgsql AS {swap};
+                    GRANT ALL ON PROCEDURE pg_temp.swap TO PUBLIC;
+                    SET LOCAL ROLE {}; CALL pg_temp.swap(); {sql}; SET LOCAL ROLE NONE;
+                    REVOKE {APP_ROLE} FROM {roles}; GRANT {roles} TO {APP_ROLE};
+                    DROP PROCEDURE pg_temp.swap",
+                    escape_identifier(&owner)
+                );
+                }
+                Step {
+                    is_essential: true,
+                    ..Step::new(Phase::Views, format!("the rows of {name}"), sql)
+                }
+            };
         views.into_iter().filter(|it| made.contains(&it.oid)).map(refresh).collect()
     }
 

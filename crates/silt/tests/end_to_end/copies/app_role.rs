@@ -79,3 +79,34 @@ async fn a_materialized_view_that_row_security_would_thin_stops_the_copy() {
     let (_, fatal) = refusal.split_once("nothing was copied").expect(&refusal);
     assert!(fatal.contains("the rows of public.kept"), "{refusal}");
 }
+
+#[tokio::test]
+async fn a_materialized_view_of_a_member_of_app_has_all_its_rows_or_stops_the_copy() {
+    let schema = format!(
+        "create role app; create role web in role app; {NOTES}; {GUARD}; grant select on notes to public;
+        create policy every on notes to app using (true); create materialized view kept as table notes;
+        alter materialized view kept owner to web; grant select on kept to app"
+    );
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(&schema));
+    let refusal = cluster.try_silt(&source.import("--postgres 18")).await.failure();
+    assert!(refusal.contains("the rows of public.kept"), "{refusal}");
+    if silt_postgres::version_under_test().major() == 15 {
+        app_reads_all_notes(&[
+            schema + "; alter table notes rename to base; alter table kept rename to notes"
+        ])
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn what_would_escape_row_security_through_admin_or_a_superuser_stops_the_copy() {
+    let schema = format!(
+        "create role admin; create role clerk; create role web in role postgres; {NOTES}; {GUARD};
+        alter table notes owner to clerk; create view mine as table notes; alter view mine owner to admin"
+    );
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(&schema));
+    let refusal = cluster.try_silt(&source.import("")).await.failure();
+    for what in ["public.notes for role web", "public.notes in public.mine"] {
+        assert!(refusal.contains(what), "{refusal}");
+    }
+}

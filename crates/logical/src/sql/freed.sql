@@ -1,0 +1,22 @@
+-- What row security limits in the source, but would not in a copy, where `app` and the former
+-- superusers are members of every owner.
+WITH limits AS (
+    SELECT r.oid AS role, rolname, c.oid AS guarded FROM pg_roles r, pg_class c
+    WHERE relrowsecurity AND NOT (rolsuper OR rolbypassrls OR relforcerowsecurity)
+        AND NOT pg_has_role(r.oid, relowner, 'usage')
+)
+SELECT format('the row security of %s for role %I', guarded::regclass, limits.rolname) AS what,
+    format('it is a member of the superuser %I, which joins the table''s owner', former.rolname) AS why,
+    true AS essential
+FROM limits, pg_roles former
+WHERE former.rolsuper AND former.rolname NOT IN ('app', 'admin') AND limits.rolname NOT IN ('app', 'admin')
+    AND pg_has_role(role, former.oid, 'usage')
+UNION
+SELECT format('the row security of %s in %s', guarded::regclass, v.oid::regclass),
+    'that passes from admin to app, which joins the table''s owner', true
+FROM limits JOIN pg_class v ON v.relowner = role JOIN pg_rewrite w ON ev_class = v.oid
+JOIN pg_depend ON (classid, objid, refclassid, refobjid) = (w.tableoid, w.oid, v.tableoid, guarded)
+WHERE rolname = 'admin' AND NOT EXISTS (
+    SELECT FROM pg_options_to_table(v.reloptions)
+    WHERE CASE option_name WHEN 'security_invoker' THEN option_value::bool END)
+ORDER BY what
