@@ -13,3 +13,6 @@ For the first, two guards were considered and not built. Refusing a schema that 
 So the default list keeps the scripts that only declare objects, and name none but their own and built-in ones. That removes
 `earthdistance`, and `postgis`, whose 43,000 lines run `DO` blocks, an `INSERT` and an `ANALYZE`. No way through PostGIS was shown,
 and none was ruled out. The cost: those two take an operator, or a tenant whose forks have a superuser.
+
+What is promised of `app` holds for the default list. An operator who adds to it does what marking an extension as trusted does in stock Postgres.
+So does one who reads a tenant's view as `admin`: to run its functions as anybody else would change what Postgres answers. Both stay among the known issues.

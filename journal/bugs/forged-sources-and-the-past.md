@@ -20,5 +20,7 @@ superusers can do it today, with `pg_dump`.
 A row can also hide in the future. With `pg_resetwal` we set the next transaction id back, behind an insert into `pg_inherits`, and the row
 appeared after the import. Queries cannot rule that out, since the sanitizer's own transactions may be what brings it to light.
 
+This does break two promises: that an import brings no privileges, and that a fork's URL gives no superuser. Only that other kind of import keeps them, and `--logical` is one.
+
 **Tests.** `a_stored_expression_that_was_forged_gives_no_power` and `a_row_from_a_source_whose_transaction_ids_were_set_back_gives_no_power`,
 which are expected to fail.

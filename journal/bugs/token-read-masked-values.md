@@ -14,6 +14,7 @@ indexes and the extended ones, and analyzes it in the same transaction. It then 
 Doing this in `silt token create` would have left out other clients of the API.
 
 Production is not rewritten, since making a token must not lock its tables. To rewrite each fork instead would end instant forks.
+A plain `VACUUM` takes no such lock, but leaves the bytes in a page's free space and in the inner keys of indexes. To give such a token's forks no superuser would undo `--fork-superuser` for CI, which it is for.
 
 **The cost.** Making such a token takes as long as `ANALYZE`, or as a copy of the branch, whose space it then takes too. It needs a writer. A client of 0.2 gives up after 45 s.
 It holds once the upgrade is finished, since earlier hosts lack the call, and not for earlier tokens.
