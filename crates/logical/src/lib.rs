@@ -26,6 +26,7 @@ pub use connection::Server;
 pub use masking::{Masking, MaskingKey, Rules, draft};
 pub use plan::{Omission, Plan};
 pub use rehearsal::Target;
+pub use relay::dump_without_locks;
 pub use snapshot::Snapshot;
 
 /// The source's text as one line that cannot steer a terminal.

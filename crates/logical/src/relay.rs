@@ -16,6 +16,7 @@ use tokio::process::Command;
 use tokio_postgres::SimpleQueryMessage;
 use tokio_util::codec::{BytesCodec, FramedRead, FramedWrite, LengthDelimitedCodec};
 
+use crate::connection::Server;
 use crate::reader::Reader;
 
 /// Where libpq looks under a host's name.
@@ -73,6 +74,15 @@ pub async fn run(
     let prepared: Vec<Prepared> = reader.rows(PREPARED_BY_US).await?;
     reader.run(&String::from_iter(prepared.into_iter().map(|it| it.release))).await?;
     reader.end().await.and(Ok(output))
+}
+
+/// Runs `pg_dump` for a schema with tables that the role may not read, and so may not lock.
+pub async fn dump_without_locks(server: &Server, pg_dump: &mut Command) -> Result<Output> {
+    let mut reader = Reader::connect(server).await?;
+    reader.begin().await?;
+    // Within a transaction, `BEGIN` does nothing.
+    let edit = |query: &str| if query.starts_with("LOCK TABLE ") { "BEGIN" } else { query }.into();
+    run(reader, pg_dump, edit).await
 }
 
 /// Returns when the client leaves, or with the first error, which `pg_dump` would not outlive either.

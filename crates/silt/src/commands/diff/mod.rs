@@ -2,13 +2,14 @@
 
 mod dump;
 
-use std::process::{ExitCode, Stdio};
+use std::process::{ExitCode, Output, Stdio};
 use std::str::FromStr;
 
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::json;
 use silt_api::{At, Client, PostgresUrl, UrlQuery};
 use silt_base::{Context as _, Error, Result};
+use silt_logical::dump_without_locks;
 use silt_postgres::Binaries;
 use similar::TextDiff;
 
@@ -95,7 +96,12 @@ impl Side {
     }
 
     /// The roles, and then each database with its settings and its schema, as Postgres `major` dumps them.
-    async fn schema(&self, Server { url, databases, .. }: &Server, major: u32) -> Result<String> {
+    async fn schema(
+        &self,
+        Server { url, databases, .. }: &Server,
+        major: u32,
+        locks: bool,
+    ) -> Result<String> {
         let [pg_dump, pg_dumpall] = ["pg_dump", "pg_dumpall"].map(|name| program_of(major, name));
         let (any, ..) = databases.iter().find(|(_, is_open, _)| *is_open).ok_or_else(|| {
             Error::unavailable(format_args!("{} has no database to connect to", self.label))
@@ -110,7 +116,13 @@ impl Side {
                     with_database(url, name)?,
                     ["--schema-only", "--create", "--encoding", encoding],
                 );
-                text += &dump::essence(&self.output_of(&pg_dump, &url, &schema).await?);
+                let dump = if locks {
+                    self.output_of(&pg_dump, &url, &schema).await?
+                } else {
+                    let mut command = tokio::process::Command::new(&pg_dump);
+                    self.printed(dump_without_locks(&url.parse()?, command.args(schema)).await?)?
+                };
+                text += &dump::essence(&dump);
                 let rest = psql_arguments(NOT_DUMPED);
                 text += &dump::essence(&self.output_of("psql", &url, &rest).await?);
             } else {
@@ -129,7 +141,10 @@ impl Side {
         // The names of roles and databases have no encoding of their own, so none is converted.
         command.env("PGCLIENTENCODING", "SQL_ASCII");
         let output = command.args(arguments).stdin(Stdio::null()).output().await;
-        let output = output.context(format_args!("run {program}"))?;
+        self.printed(output.context(format_args!("run {program}"))?)
+    }
+
+    fn printed(&self, output: Output) -> Result<Vec<u8>> {
         if !output.status.success() {
             let complaint = String::from_utf8_lossy(&output.stderr);
             return Err(Error::unavailable(format_args!("{}: {}", self.label, complaint.trim())));
@@ -164,8 +179,19 @@ impl Diff {
             old.databases.iter().find(|(name, is_open, _)| !is_open && name != "template1");
         // Two versions of `pg_dump` would word the same schema differently.
         let major = old.major.max(new.major);
-        let (old, new) =
-            tokio::try_join!(self.old.schema(&old, major), self.new.schema(&new, major))?;
+        let schemas = async |locks| {
+            tokio::try_join!(
+                self.old.schema(&old, major, locks),
+                self.new.schema(&new, major, locks)
+            )
+        };
+        let (old, new) = match Box::pin(schemas(true)).await {
+            // `app` cannot lock a table that it may not read.
+            Err(error) if error.to_string().contains("LOCK TABLE") => {
+                Box::pin(schemas(false)).await?
+            }
+            both => both?,
+        };
         let changes = TextDiff::from_lines(&old, &new);
         let diff = changes.unified_diff().header(&self.old.label, &self.new.label).to_string();
         let is_same = diff.is_empty();

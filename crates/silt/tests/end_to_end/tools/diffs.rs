@@ -51,3 +51,20 @@ async fn a_closed_template1_is_named_and_passed_over() {
     assert!(said.stderr.contains("\"template1\" is closed"), "{said:?}");
     assert!(said.success().contains("the same"));
 }
+
+#[tokio::test]
+async fn a_table_that_app_may_not_read_is_compared() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    let schema =
+        "CREATE ROLE other; CREATE SCHEMA AUTHORIZATION other CREATE TABLE orders (id serial)";
+    cluster.connect("shop/main --admin").await.execute(schema).await;
+    cluster.silt("branch create shop/fork --from main").await;
+    assert!(cluster.try_silt(DIFF).await.success().contains("the same"));
+    cluster
+        .connect("shop/fork --admin")
+        .await
+        .execute("ALTER TABLE other.orders ADD note text")
+        .await;
+    assert!(cluster.try_silt(DIFF).await.success().contains("+    note text"));
+}
