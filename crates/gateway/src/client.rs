@@ -57,7 +57,7 @@ pub async fn serve(
         let attached = {
             let can_hand_over = client.can_be_handed_over();
             let attach = pin!(async {
-                let run = gateway.runs.admit(&who.credential.login, !is_asyncpg(&startup))?;
+                let run = gateway.runs.note_session(&who.credential.login);
                 Ok((Attached::start(&gateway, can_hand_over, &who, &startup).await?, run))
             });
             send_during(&mut client.stream, &who.reply, attach).await.ok()?
@@ -81,18 +81,11 @@ pub async fn serve(
     }
 }
 
-/// asyncpg tries its next gateway if a port is closed, but not after a refusal. It alone puts its
-/// encoding in quotes.
-fn is_asyncpg(startup: &Startup) -> bool {
-    startup.bytes("client_encoding") == b"'utf-8'"
-}
-
 /// Counts as a session of the client's fork until the client leaves, but wakes nothing.
 async fn hold(gateway: &Gateway, mut client: Client, who: &Authenticated) {
     let login = &who.credential.login;
-    let admit = || Ok((gateway.runs.admit(login, true)?, take_place(gateway, login)?));
-    let _admitted = match admit() {
-        Ok(admitted) => admitted,
+    let (_place, _run) = match take_place(gateway, login) {
+        Ok(place) => (place, gateway.runs.note_session(login)),
         Err(error) => return refuse(client, &error).await,
     };
     let accepted = Message::build(tag::AUTHENTICATION, |body| body.put_u32(0));

@@ -116,4 +116,6 @@ async fn a_draining_host_serves_a_version_that_no_other_has_until_it_stops() {
     assert_eq!(cluster.connect("rare/main").await.number("table kept").await, 1);
     let refusal = cluster.try_silt("node drain compute-1").await.failure();
     assert!(refusal.contains("another host with PostgreSQL 17"), "{refusal}");
+    cluster.silt("tenant delete rare").await;
+    cluster.silt("node drain compute-1").await;
 }
