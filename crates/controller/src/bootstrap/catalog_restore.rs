@@ -100,11 +100,27 @@ impl CatalogRestore {
     }
 
     pub(super) async fn is_finished(&self, transaction: &Transaction) -> Result<bool> {
+        let keys = (Key::<DeletionHold>::all(), Key::<LostEdition>::all());
+        let (hold, last) = tokio::try_join!(transaction.get(&keys.0), transaction.get(&keys.1))?;
+        let is_held = hold.is_some_and(|it| it.lost == self.lost);
         if self.late_for.is_some() {
-            let hold = transaction.get(&Key::<DeletionHold>::all()).await?;
-            return Ok(hold.is_none_or(|it| it.lost != self.lost));
+            return Ok(!is_held);
         }
-        let last = transaction.get(&Key::<LostEdition>::all()).await?;
-        Ok(last.is_some_and(|LostEdition(last)| last == self.lost))
+        if last.is_none_or(|LostEdition(last)| last != self.lost) {
+            return Ok(false);
+        }
+        // Silt 0.2 accepts a loss, but adopts and holds nothing. The first start can make up for that.
+        let is_raised = |Edition(edition)| edition != self.lost;
+        Ok(is_held || transaction.get(&Key::all()).await?.is_none_or(is_raised))
+    }
+
+    /// Runs it again for a loss that was accepted before, if that has left something undone.
+    pub async fn complete_earlier(rows: Rows, objects: Objects) -> Result<()> {
+        let Some(LostEdition(lost)) = rows.get(&Key::all()).await? else { return Ok(()) };
+        let restore = &Self { rows, objects, lost, late_for: None };
+        match restore.rows.transact(|it| async move { restore.is_finished(&it).await }).await? {
+            true => Ok(()),
+            false => Box::pin(restore.run()).await,
+        }
     }
 }

@@ -9,8 +9,8 @@ use super::fixture::{Fixture, START, name};
 use crate::Controller;
 use crate::branches::BranchPath;
 use crate::rows::{
-    AuditEntry, Branch, CLUSTER_LOG, DeletedBranch, DeletionHold, Image, RequestId, Row, Tenant,
-    Timeline,
+    AuditEntry, Branch, CLUSTER_LOG, DeletedBranch, DeletionHold, Edition, Image, Key, LostEdition,
+    Raises, RequestId, Row, Tenant, Timeline,
 };
 use crate::tenants::Origin;
 
@@ -87,5 +87,30 @@ async fn a_branch_that_was_undeleted_since_shares_its_id_with_no_earlier_self() 
         all.extend(rows.all(Branch::of(tenant)).await.unwrap());
         let found = Vec::from_iter(all.iter().map(|it| (it.timeline, it.id == branch.id, it.salt)));
         assert_eq!(found, [(main.id, false, branch.salt), (later.id, true, branch.salt)]);
+    }
+}
+
+#[tokio::test]
+async fn a_loss_that_an_earlier_release_has_just_accepted_adopts_and_holds_once() {
+    let fixture = Fixture::new().await;
+    let Controller { rows, history, bootstrap, .. } = &fixture.controller;
+    let backup = fixture.back_up().await;
+    let later = Timeline { membership: Some(Membership::UNKNOWN), ..fixture.main.child(START) };
+    let branch = crate::branches::new_branch("later", &later, Timestamp::now());
+    fixture.put(&branch).await;
+    history.search.store_first_members(&later, None).await.unwrap();
+    bootstrap.rollback_guard.confirm().await.unwrap();
+    let Edition(lost) = rows.get(&Key::all()).await.unwrap().unwrap();
+    fixture.restore(&backup).await;
+    let raises: Raises = rows.get(&Key::all()).await.unwrap().unwrap();
+    fixture.put(&raises.after_loss(lost)).await;
+    fixture.put(&LostEdition(lost)).await;
+    fixture.put(&Edition(lost)).await;
+
+    for is_first_start in [true, false] {
+        fixture.another_controller().bootstrap.check_catalog().await.unwrap();
+        assert!(rows.get(&branch.key()).await.unwrap().is_some());
+        assert_eq!(rows.get(&Key::<DeletionHold>::all()).await.unwrap().is_some(), is_first_start);
+        rows.write(|transaction| transaction.delete(Key::<DeletionHold>::all())).await.unwrap();
     }
 }

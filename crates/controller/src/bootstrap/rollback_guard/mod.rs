@@ -124,6 +124,7 @@ impl CatalogRollbackGuard {
     pub async fn vouch(&self) -> Result<()> {
         self.was_vouched_for.send_replace(false);
         self.accept_if_lost().await?;
+        CatalogRestore::complete_earlier(self.rows.clone(), self.copies.objects.clone()).await?;
         self.look_for_restore().await?;
         self.is_start_unrecorded.store(true, Ordering::SeqCst);
         match self.cover(Need::Everything).await {
