@@ -7,12 +7,14 @@
 **Cause.** The client's timeout covered a whole request, with its body.
 
 **Fix.** It now bounds silence: the wait for an answer, and each pause in its body. `object_store` shows no progress of a put, so puts of
-256 KiB or more share a patience. It grows fourfold when one runs out of time, up to 32 minutes, and halves with each put that is fast for its size.
+256 KiB or more share a patience. It doubles when one runs out of time, up to 8 minutes, and halves with each put that is fast for its size.
 
 **Not taken.** A limit that grows with the size makes every lost put on a sound link cost minutes. A client of Silt's own could see progress, but would have to repeat
 what the library makes of the `AWS_*` settings.
 
-**Cost.** The first puts over a slow link are wasted. Just after a long outage, a large put that the store took and never answers waits longer than 30 s.
+**Cost.** The first puts over a slow link are wasted. A store that takes large puts and never answers delays uploads past its outage, by at most as long again, and 8 minutes. That is open.
 A node has a second pool of connections.
 
-**Tests.** `a_slow_link_carries_a_layer_both_ways`, `requests_to_a_silent_store_end`.
+**A model's review of the fix** found that growing fourfold, up to 32 minutes, stalled uploads that long after an outage of 12, and that half an answer to a large put held it for ever.
+
+**Tests.** `a_large_put_ends_although_its_answer_breaks_off`, `a_slow_link_carries_a_layer_both_ways`, `requests_to_a_silent_store_end`.

@@ -14,9 +14,9 @@ use tokio::time::{Instant, timeout};
 
 const LARGE_BYTES_MIN: usize = 256 << 10;
 const LAYER_BYTES: f64 = (16 << 20) as f64;
-const PATIENCE_GROWTH: u32 = 4;
-/// By default, enough for a layer at 9 kB a second.
-const PATIENCE_MAX: u32 = 64;
+const PATIENCE_GROWTH: u32 = 2;
+/// By default, enough for a layer at 35 kB a second.
+const PATIENCE_MAX: u32 = 16;
 
 /// Wraps the clients of another connector.
 #[derive(Debug)]
@@ -54,11 +54,15 @@ impl HttpService for Client {
         }
         let (started, patience) = (Instant::now(), self.patience.load(Relaxed));
         let allowed = self.silence.saturating_mul(patience);
-        let outcome = timeout(allowed, self.for_large.execute(request)).await;
+        let exchange = async {
+            let (head, body) = self.for_large.execute(request).await?.into_parts();
+            Ok::<_, HttpError>(HttpResponse::from_parts(head, body.bytes().await?.into()))
+        };
+        let outcome = timeout(allowed, exchange).await;
         let for_a_layer = started.elapsed().mul_f64(LAYER_BYTES / length as f64);
         if outcome.is_err() {
             self.patience.fetch_max(PATIENCE_MAX.min(patience * PATIENCE_GROWTH), Relaxed);
-        } else if matches!(outcome, Ok(Ok(_))) && for_a_layer < allowed / (2 * PATIENCE_GROWTH) {
+        } else if matches!(outcome, Ok(Ok(_))) && for_a_layer < allowed / (4 * PATIENCE_GROWTH) {
             self.patience.store(patience.div_ceil(2), Relaxed);
         }
         outcome.map_err(|elapsed| HttpError::new(HttpErrorKind::Timeout, elapsed))?

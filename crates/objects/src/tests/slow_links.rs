@@ -62,7 +62,7 @@ async fn a_slow_link_carries_a_layer_both_ways() {
     });
     let (path, layer) = (Path::from("layer"), vec![0; STEPS * STEP_BYTES]);
     let (mut is_put, mut is_read) = (false, false);
-    for _ in 0..3 {
+    for _ in 0..4 {
         is_put = is_put || objects.put(&path, layer.clone().into()).await.is_ok();
         let read = async { objects.get(&path).await?.bytes().await };
         is_read = is_read || read.await.is_ok_and(|bytes| bytes == layer);
@@ -77,4 +77,18 @@ async fn requests_to_a_silent_store_end() {
     let put = |length| objects.put(&path, vec![0; length].into());
     let (small, large, read) = tokio::join!(put(1), put(STEPS * STEP_BYTES), objects.get(&path));
     assert!(small.is_err() && large.is_err() && read.is_err());
+}
+
+#[tokio::test]
+async fn a_large_put_ends_although_its_answer_breaks_off() {
+    let (listener, objects) = listen().await;
+    tokio::spawn(async move {
+        let mut socket = listener.accept().await?.0;
+        socket.read_exact(&mut vec![0; STEPS * STEP_BYTES]).await?;
+        socket.write_all(b"HTTP/1.1 400 Bad Request\r\nContent-Length: 9\r\n\r\n").await?;
+        socket.read_to_end(&mut Vec::new()).await
+    });
+    let (path, layer) = (Path::from("layer"), vec![0; STEPS * STEP_BYTES]);
+    let put = tokio::time::timeout(30 * TIMEOUT, objects.put(&path, layer.into())).await;
+    put.expect("it hangs").unwrap_err();
 }
