@@ -76,6 +76,12 @@ impl Branches {
         };
         if let Some(At::Time(time)) = at {
             self.history.check_gaps(transaction, timeline, time, point.position).await?;
+            // The last commit can precede the fork, and its maker may see nothing from before that.
+            let start = branch.forked_at;
+            if branch.safeguards.made_by.is_some() && !is_before_fork && point.position < start {
+                return Box::pin(self.history.resolve(transaction, timeline, Some(start.into())))
+                    .await;
+            }
         }
         let Some((id, name)) = branch.parent.as_ref().filter(|_| is_before_fork) else {
             return Ok(point);
@@ -125,7 +131,7 @@ impl Branches {
         {
             return Err(Error::conflict(format_args!(
                 "the token {} made {}, and may not see that state of {}: make a new fork, or \
-                 revoke that token and rotate this fork's password",
+                 revoke that token and then rotate this fork's password",
                 maker.token, fork.name, branch.name
             )));
         }

@@ -108,8 +108,9 @@ impl Branches {
                     "`app` is a superuser in {with}, so that cannot replace {path}"
                 )));
             }
-            let (head, eras) =
-                self.fork_point(&transaction, request.caller, &other, &timeline, None).await?;
+            let (head, eras) = self
+                .rewind_point(&transaction, request.caller, &branch, (&other, &timeline), None)
+                .await?;
             let child = history::add_fork(&transaction, &head);
             eras.inherit(&transaction, &child);
             let change =

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use silt_base::{ComputeId, Error, Result};
 
 use super::{BranchPath, Branches};
-use crate::rows::{Branch, Receipt, RequestId, Row, Slot, Timeline, TimelineRef, Work};
+use crate::rows::{Branch, Receipt, RequestId, Row, Slot, Timeline, TimelineRef, Token, Work};
 
 impl Branches {
     pub async fn rotate_passwords(
@@ -28,7 +28,12 @@ impl Branches {
             let old = Vec::from_iter(slots.iter().flat_map(Slot::computes).map(|it| it.id));
             let task = Work::EndSessions(branch.timeline_ref(), old.clone()).backstop();
             transaction.put(&task);
-            let branch = Branch { salt: rand::random(), ..branch };
+            let mut branch = Branch { salt: rand::random(), ..branch };
+            if let Some(maker) = branch.safeguards.made_by
+                && transaction.get(&Token::at(maker)).await?.is_none_or(|it| it.has_expired())
+            {
+                branch.safeguards.made_by = None;
+            }
             transaction.put(&branch);
             let made = Some(old.iter().map(|id| format!("{id} ")).collect());
             transaction.put(&Receipt { made, ..Receipt::new(request) });

@@ -59,6 +59,10 @@ impl Token {
         }
     }
 
+    pub fn has_expired(&self) -> bool {
+        self.limits.expires_at.is_some_and(|end| end <= Timestamp::now())
+    }
+
     pub fn starting(digits: &str) -> Key<Self> {
         Key::new(digits)
     }
@@ -104,7 +108,7 @@ impl Caller {
         Ok(tokio::try_join!(token, tenant.check_alive(transaction))?.1)
     }
 
-    /// The token with a source that made `branch`, if that is another, and may still use it.
+    /// The token with a source that made `branch`, if that is another, and may still have its URL.
     pub async fn other_maker(
         self,
         transaction: &Transaction,
@@ -113,11 +117,12 @@ impl Caller {
         let Some(token) = branch.safeguards.made_by.filter(|maker| *maker != self.token) else {
             return Ok(None);
         };
-        let row = transaction.get(&Token::at(token)).await?.filter(|row| {
-            !row.is_revoked && row.limits.expires_at.is_none_or(|end| end > Timestamp::now())
-        });
+        let row = transaction.get(&Token::at(token)).await?;
         let tenant = Some(branch.tenant);
-        let source = row.and_then(|row| row.limits.source).map(|(source, _)| source);
+        let source = match row {
+            Some(row) => row.limits.source.map(|(source, _)| source),
+            None => Source::surely_had_by_maker_of(branch),
+        };
         let maker = Self { token, tenant, is_forks_only: true, source, ..self };
         Ok((source.is_some() && maker.require_access(branch).is_ok()).then_some(maker))
     }

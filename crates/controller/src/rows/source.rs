@@ -20,6 +20,12 @@ impl Source {
         let timeline = branch.origin_of(branch.timeline);
         Self { branch: branch.id, rewinds: branch.rewinds, timeline, head }
     }
+
+    /// For a revoked token, whose row is gone: the fork's parent, as long as that was never rewound.
+    pub(super) fn surely_had_by_maker_of(fork: &Branch) -> Option<Self> {
+        let &(branch, _) = fork.parent.as_ref()?;
+        Some(Self { branch, rewinds: 0, timeline: fork.timeline, head: fork.forked_at })
+    }
 }
 
 impl Caller {

@@ -198,7 +198,27 @@ async fn nobody_resets_a_token_s_fork_to_what_the_token_may_not_see() {
     let reset = shop.api.reset_branch("shop", "pr").await;
     assert_fails(reset, silt_base::ErrorKind::Conflict, "may not see");
     shop.api.revoke_token(token["id"].as_str().unwrap()).await.unwrap();
+    let wanted = silt_api::ReplaceBranch { with: "main".into(), masked: false };
+    let replaced = shop.api.replace_branch("shop", "pr", &wanted, Default::default()).await;
+    assert_fails(replaced, silt_base::ErrorKind::Conflict, "may not see");
+    shop.cluster.silt("branch rotate-password shop/pr").await;
     shop.api.reset_branch("shop", "pr").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_token_s_fork_is_restored_to_a_time_before_its_first_commit() {
+    let shop = Shop::start().await;
+    shop.write("main", 1).await;
+    shop.cluster.silt("compute stop shop/main").await;
+    let ci = shop.api.with_token(Some(&shop.token("--forks-only --from main").await));
+    ci.create_branch("shop", &CreateBranch::fork("pr", "main")).await.unwrap();
+    let pause = || tokio::time::sleep(std::time::Duration::from_secs(1));
+    pause().await;
+    let wanted = RestoreBranch { at: At::Time(silt_api::Timestamp::now()), keep_as: None };
+    pause().await;
+    shop.write("pr", 2).await;
+    shop.api.restore_branch("shop", "pr", &wanted).await.unwrap();
+    assert_eq!(steps(&shop.connect("pr").await).await, "1");
 }
 
 #[tokio::test]
