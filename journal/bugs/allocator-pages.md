@@ -36,3 +36,6 @@ repository, lacks it. A test in `serve/memory.rs` then fails.
 A model's outside test under load took a server to 1,345 MiB of 1,280, with ten tenants that loaded indexed tables. An index's pages overlap from run to run, so merges rewrite them.
 Sixteen key ranges ran at once, each with a layer and as much input: all of the 512 MiB that the limit has for work. Now eight run, and six for one tenant instead of eight.
 So a lone tenant's merges and cleanups can take a third longer, and those of many twice as long. The test is `the_merges_of_many_tenants_together_hold_only_eight_layers`.
+
+The peak has not been measured since. One run of the ten loads broke off on an overloaded machine, when the acceptors gave no majority for ten seconds.
+The run with 20 GiB has not been repeated either.
