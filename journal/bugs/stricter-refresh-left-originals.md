@@ -13,4 +13,6 @@ Comparing the data instead would take a row that somebody added to `main` for an
 
 **Cost.** A masked refresh wakes `main`, and needs that option if it cannot. A copy by 0.2 has no record, so its first refresh only warns. A column that is renamed and masked at once is not noticed.
 
-**Test.** `a_stricter_refresh_waits_for_a_choice`.
+A model's review found that a source's settings for `app` could keep the record from being written, so it is now written first.
+
+**Tests.** `the_rules_are_recorded_whatever_is_set_for_app`, `a_stricter_refresh_waits_for_a_choice`.

@@ -107,6 +107,8 @@ impl Plan {
             return Err(Error::invalid(why));
         }
         target.run_as_admin(&self.vouched).await?;
+        // The source's settings may keep later sessions from writing.
+        self.record_exposure(&target.app).await?;
         let connect = async |_| {
             let both = tokio::try_join!(self.snapshot.another_session(), target.session());
             both.map(|(source, target)| Arc::new(Worker { source: source.into(), target }))
@@ -230,7 +232,6 @@ impl Plan {
         };
         all(roots.map(analyze)).await?;
         in_order(session, self.steps.iter().filter(|it| it.phase >= Phase::Settings)).await?;
-        self.record_exposure(&target.app).await?;
         session.run(SAVE).await
     }
 }

@@ -76,7 +76,7 @@ impl Plan {
             "SELECT convert_from(lo_get(oid), 'UTF8')::json AS record
             FROM pg_largeobject_metadata WHERE oid = {RECORD}"
         );
-        let session = earlier.with("dbname", "postgres").connect("").await?;
+        let session = earlier.with("dbname", "postgres").connect("SET ROLE NONE").await?;
         let Some(Stored { record }) = session.rows(&read).await?.pop() else {
             let any = "SELECT FROM pg_class WHERE oid >= 16384 LIMIT 1";
             let tables: Vec<serde::de::IgnoredAny> = earlier.connect("").await?.rows(any).await?;

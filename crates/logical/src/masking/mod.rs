@@ -41,6 +41,8 @@ struct Decision {
     treatment: Treatment,
     /// `None` if the schema is not searched for its values.
     form: Option<Form>,
+    /// It is a kept array, record or JSON, whose parts are searched.
+    has_kept_parts: bool,
     /// Where the file names the column, or else its table.
     place: Range<usize>,
 }
@@ -138,7 +140,10 @@ impl Masking {
                 "numeric" => Some(Form::Text),
                 _ => column.form(),
             };
-            let decision = Decision { quoted: quoted.clone(), treatment, form, place };
+            let has_kept_parts = treatment == Treatment::Keep
+                && (matches!(column.category, 'A' | 'C') || column.base_type.starts_with("json"));
+            let decision =
+                Decision { quoted: quoted.clone(), treatment, form, has_kept_parts, place };
             decisions.insert(column.name.clone(), decision);
         }
         Ok(())

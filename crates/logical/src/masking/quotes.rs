@@ -28,6 +28,9 @@ const NAMES: &str = "SELECT string_agg(name, ' | ') AS names FROM (
 const DIGITS_IN_TEXT: usize = 7;
 const DIGITS_ALONE: usize = 9;
 const CODE_LENGTH: usize = 12;
+const RUN_LENGTH: usize = 9;
+const WORDS_OF_SQL: &str = "second minute hour day week month year time by end from if into join \
+    not null raise return select table then union when where";
 
 /// A masked value that occurs in the schema.
 struct Quote {
@@ -65,6 +68,11 @@ impl Masking {
         let found = self.search(snapshot, &text, |it| it.treatment != Treatment::Keep).await;
         let mut found = found.context("searching the schema for masked values")?;
         found.retain(|it| it.value.parse::<f64>().is_err() || has_telling_digits(&it.value));
+        for decision in self.tables.values().flat_map(|it| it.values()) {
+            if let Treatment::Value(given) = &decision.treatment {
+                found.retain(|it| !it.value.eq_ignore_ascii_case(given));
+            }
+        }
         if !found.is_empty() {
             // What a rule keeps is no secret, and definitions must go on finding it.
             let values = Vec::from_iter(found.iter().map(|it| &*it.value)).join("\n");
@@ -155,17 +163,33 @@ impl Quote {
     /// Whether it is like a mail address, a long number, or one row's full name or code.
     fn stands_out(&self, value: &str) -> bool {
         let is_mail = value.split_once('@').is_some_and(|(_, domain)| domain.contains('.'));
-        let is_full_name = value.contains(' ')
-            && value.contains(|it: char| it.is_alphabetic() && !it.is_uppercase())
-            && value.split(' ').all(|word| {
-                word.starts_with(|it: char| it.is_alphanumeric() && !it.is_lowercase())
-            });
         let is_code = value.len() >= CODE_LENGTH
             && !value.contains([' ', '{'])
             && value.contains(char::is_numeric)
             && value.contains(char::is_alphabetic);
-        is_mail || has_telling_digits(value) || self.is_rare && (is_full_name || is_code)
+        is_mail
+            || !has_run(value)
+                && (has_telling_digits(value) || self.is_rare && (is_full_name(value) || is_code))
     }
+}
+
+/// Not `30 Days`, nor SQL that is written like `Order By`.
+fn is_full_name(value: &str) -> bool {
+    let is_name = |word: &&str| {
+        let is_it = |it: &str| word.trim_end_matches('s').eq_ignore_ascii_case(it);
+        word.starts_with(char::is_alphabetic) && !WORDS_OF_SQL.split(' ').any(is_it)
+    };
+    let is_capital = |it: char| it.is_alphanumeric() && !it.is_lowercase();
+    value.contains(|it: char| it.is_alphabetic() && !it.is_uppercase())
+        && value.split(' ').all(|word| word.starts_with(is_capital))
+        && value.split(' ').filter(is_name).count() > 1
+}
+
+/// `0123456789` is both a placeholder for a phone number and an argument of `translate`.
+fn has_run(value: &str) -> bool {
+    value.as_bytes().windows(RUN_LENGTH).any(|run| {
+        [1, u8::MAX].iter().any(|step| run.windows(2).all(|it| it[0].wrapping_add(*step) == it[1]))
+    })
 }
 
 /// Round numbers, the limits of types and the nil UUID tell of nobody.

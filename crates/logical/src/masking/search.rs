@@ -16,6 +16,7 @@ const LETTERS_MIN: usize = 4;
 /// A second, longer test of a value's beginning spares most prose the search itself.
 const LONG_START: usize = 10;
 const BYTES_MAX: usize = 1000;
+const BETWEEN_PARTS: &str = r#"[]["{},()] ?|: "#;
 const TABLES_PER_QUERY: usize = 100;
 
 pub struct Occurrence<'a> {
@@ -43,7 +44,9 @@ impl Masking {
         let tables = snapshot.relations.iter().filter(|it| it.kind == Kind::Table);
         let tables = Vec::from_iter(tables.filter_map(|table| {
             let columns = self.tables.get(&table.root)?.values();
-            let columns = Vec::from_iter(columns.filter(|it| it.form.is_some() && is_wanted(it)));
+            let columns = Vec::from_iter(
+                columns.filter(|it| (it.form.is_some() || it.has_kept_parts) && is_wanted(it)),
+            );
             (!columns.is_empty()).then_some((table, columns))
         }));
         let haystack = &Haystack::new(text, snapshot.database.encoding == "SQL_ASCII");
@@ -103,12 +106,16 @@ impl Haystack {
         for (table, columns) in tables {
             let values = columns.iter().map(|column| {
                 places.push((*table, *column));
-                format!("({}, row.{}::text COLLATE \"C\")", places.len() - 1, column.quoted)
+                let mut value = format!("row.{}::text COLLATE \"C\"", column.quoted);
+                if column.has_kept_parts {
+                    value = format!("regexp_split_to_table({value}, '{BETWEEN_PARTS}')");
+                }
+                format!("SELECT {}, {value}", places.len() - 1)
             });
-            let values = Vec::from_iter(values).join(", ");
+            let values = Vec::from_iter(values).join(" UNION ALL ");
             let selection = Vec::from_iter(columns.iter().map(|it| &*it.quoted)).join(", ");
             let rows = table.select(&selection, "true");
-            scans.push(format!("SELECT it.* FROM ({rows}) row, LATERAL (VALUES {values}) it"));
+            scans.push(format!("SELECT it.* FROM ({rows}) row, LATERAL ({values}) it"));
         }
         let query = format!(
             "SELECT * FROM (

@@ -46,6 +46,34 @@ async fn a_value_that_the_schema_quotes_is_masked_there_too() {
 }
 
 #[tokio::test]
+async fn what_only_looks_like_a_masked_value_or_arrives_anyway_stays_in_the_schema() {
+    let schema = r#"create table users (name text, email text, tags text[], notes jsonb);
+        insert into users (name) values ('0123456789'), ('30 Days'), ('a@example.com'), ('b@example.com');
+        insert into users values ('', 'gone@example.com', '{x,a@example.com}', '{"to": "b@example.com"}');
+        create function probe() returns text language sql as $$
+            select translate('a0b5c9', '0123456789', '') || interval '30 Days' from users
+            where email = 'gone@example.com' and 'a@example.com' = any (tags)
+                and notes->>'to' = 'b@example.com' $$"#;
+    let rules = "[public.users]\nname = 'hash'\nemail = { value = 'gone@example.com' }
+        tags = 'keep'\nnotes = 'keep'";
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    import(&cluster, &source, rules, "").await.success();
+    assert_eq!(cluster.connect("shop/main").await.value("select probe()").await, "abc30 days");
+}
+
+#[tokio::test]
+async fn the_rules_are_recorded_whatever_is_set_for_app() {
+    let schema = format!(
+        "{USERS} create role own; create role app in role own; alter role app set role = own;
+        alter role app set default_transaction_read_only = on"
+    );
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(&schema));
+    import(&cluster, &source, &rules("keep"), "").await.success();
+    let refusal = import(&cluster, &source, &rules("hide"), "--refresh").await.failure();
+    assert!(refusal.contains("users.phone"), "{refusal}");
+}
+
+#[tokio::test]
 async fn a_stricter_refresh_waits_for_a_choice() {
     let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(USERS));
     cluster.silt(&source.import("")).await;
