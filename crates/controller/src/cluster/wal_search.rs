@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::BoxFuture;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
@@ -27,7 +28,9 @@ use silt_objects::{
 
 use super::{AcceptorNames, Nodes, members_object, set_membership};
 use crate::bootstrap::CatalogRollbackGuard;
-use crate::rows::{BranchRecord, Row, Rows, Timeline, TimelineRef, Uploads, Work, WriteOff};
+use crate::rows::{
+    Announcement, BranchRecord, Row, Rows, Timeline, TimelineRef, Uploads, Work, WriteOff,
+};
 
 /// How long a wake or a fork waits for object storage.
 const OBJECT_PATIENCE: Duration = Duration::from_secs(10);
@@ -86,8 +89,25 @@ impl WalSearch {
         let Some(members) = &timeline.membership else { return Ok(()) };
         let record = Box::pin(BranchRecord::read(&self.rows, timeline, branch)).await?;
         let path = first_members_path(timeline.tenant.id, timeline.id);
-        self.put_or_hand_over(timeline, members_object::encode(&path, members, record.as_ref()))
-            .await
+        let object = members_object::encode(&path, members, record.as_ref());
+        // An old catalog adopts no fork without its parent, whose own put may have failed.
+        let is_due = |it: &Timeline| it.announcement == Some(Announcement::Due) && !it.is_ended;
+        let parent = async {
+            match record.and_then(|it| it.parent).filter(is_due) {
+                Some(parent) => self.store_first_members_of_parent(&parent).await,
+                None => Ok(()),
+            }
+        };
+        let (own, parent) = tokio::join!(self.put_or_hand_over(timeline, object), parent);
+        own.and(parent)
+    }
+
+    /// Boxed, since it goes on to that one's parent.
+    fn store_first_members_of_parent<'a>(
+        &'a self,
+        parent: &'a Timeline,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move { self.store_first_members_once_named(parent).await.map(drop) })
     }
 
     /// The membership that ends the change `joint`: `proposed`, unless another got its generation first.
