@@ -20,6 +20,9 @@ Silt 0.2 passes over those bytes, and deletes the object with the timeline, so t
 **Fix.** If the put fails, or takes 250 ms, the controller gives the object to the timeline's acceptors. The leader asks each acceptor for such objects every 2 s, puts them, and releases them.
 No acceptor runs when a loss is accepted, so an object from a lost catalog is adopted when it turns up, for as long as deletions are held.
 
+A model's review found two holes in that. An acceptor that had been away brought back a purged branch, and the state before a reset kept the name although its WAL was deleted.
+So the leader now asks whether a timeline's WAL is gone: such a record is dropped, and such a holder gives way. The test is in `control_plane/held_records.rs`.
+
 **Cost.** In an outage, each first writer makes three acceptors write a file. No request waits for that.
 
 **Left.** The catalog may be lost within those 250 ms, or the controller may die in them and the catalog be lost before the branch's next wake, upload or snapshot.

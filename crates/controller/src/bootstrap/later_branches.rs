@@ -258,7 +258,8 @@ async fn free_name(
     Ok(true)
 }
 
-fn set_aside(branch: Branch) -> Branch {
+/// The branch under a name, an id and passwords that no client knows.
+pub fn set_aside(branch: Branch) -> Branch {
     let name = recovered(&branch.name, branch.timeline.0, BRANCH_NAME_LENGTH_MAX);
     Branch { name, id: BranchId::generate(), salt: rand::random(), ..branch }
 }

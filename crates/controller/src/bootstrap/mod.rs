@@ -25,6 +25,7 @@ use tokio::time::Instant;
 pub use self::catalog_restore::CatalogRestore;
 pub use self::deletions::DeletionGate;
 pub use self::edition_copies::EditionCopies;
+pub use self::later_branches::set_aside;
 pub use self::rollback_guard::CatalogRollbackGuard;
 pub use self::witnesses::Witnesses;
 use crate::cluster::{Marks, Nodes};

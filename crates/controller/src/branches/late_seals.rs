@@ -26,7 +26,7 @@ impl Branches {
     }
 
     /// Fences the members that a rescue could not reach. It is `Busy` while those that are silent,
-    /// and still in the cluster, could be a writer's quorum.
+    /// and still in the cluster, could be a writer's quorum, or complete the first that answers.
     async fn fence_latecomers(&self, timeline: &Timeline, write_off: WriteOff) -> Result<()> {
         let log = self.history.log(timeline);
         let census = log.census([]).await;
@@ -35,8 +35,9 @@ impl Branches {
         {
             log.fence(*member, status).await?;
         }
-        if log.membership().is_some_and(|it| it.is_quorum(|one| census.statuses.contains_key(one)))
-        {
+        let answers = |it: &Member| census.statuses.contains_key(it);
+        let is_back = log.membership().is_some_and(|membership| membership.is_quorum(answers));
+        if is_back {
             match Box::pin(self.keep_late_commits(timeline, write_off)).await {
                 // The WAL was deleted, or the pages that it needs.
                 Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotKept) => {}
@@ -45,7 +46,8 @@ impl Branches {
         }
         let roster = self.nodes.roster();
         let may_return = |it: &Member| census.silent.contains(it) && roster.get(it.node).is_some();
-        match log.membership().is_some_and(|membership| membership.is_quorum(may_return)) {
+        let counts = |it: &Member| may_return(it) || !is_back && answers(it);
+        match log.membership().is_some_and(|membership| membership.is_quorum(counts)) {
             true => Err(Error::busy("most acceptors of a rescued timeline are not fenced yet")),
             false => Ok(()),
         }

@@ -8,16 +8,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use silt_base::{NodeName, Result};
+use silt_base::{Membership, NodeName, Result};
 use silt_objects::{delete_all, first_members_path};
 use silt_wire::Role;
 use silt_wire::protocol::log::{self, HeldRecord};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use super::WalSearch;
-use crate::bootstrap::CatalogRestore;
-use crate::rows::{DeletionHold, Key, LostEdition, Pin, Timeline, TimelineRef};
+use super::{WalSearch, members_object};
+use crate::bootstrap::{CatalogRestore, set_aside};
+use crate::history;
+use crate::rows::{
+    Branch, BranchRecord, DeletionHold, Key, LostEdition, Pin, Row, Timeline, TimelineRef,
+};
 
 /// Nearly every put ends sooner, and so costs the acceptors nothing.
 const PUT_PATIENCE: Duration = Duration::from_millis(250);
@@ -127,12 +130,48 @@ impl WalSearch {
     ) -> Result<()> {
         let timeline = TimelineRef { tenant: record.tenant, id: record.timeline };
         let path = first_members_path(timeline.tenant, timeline.id);
-        let is_new = self.create(&path, holder.read_record(record).await?.into()).await?;
+        let object = holder.read_record(record).await?;
+        let unknown = match is_lost && self.rows.get(&Timeline::at(timeline)).await?.is_none() {
+            true => members_object::branch_record(&path, &object).ok().flatten(),
+            false => None,
+        };
+        // The holder may have been away while the branch was purged.
+        if let Some(unknown) = &unknown
+            && self.unchecked_log(&unknown.timeline).is_gone().await
+        {
+            return Ok(());
+        }
+        let is_new = self.create(&path, object.into()).await?;
+        if let Some(unknown) = &unknown {
+            self.take_name_from_dead_self(unknown).await?;
+        }
         // It may have been reclaimed before the put landed.
         if is_new && !is_lost && !self.is_reachable(timeline).await? {
             delete_all(&self.objects, vec![path]).await?;
         }
         Ok(())
+    }
+
+    /// A reset in the outage deleted the former WAL but not its record, so the restore adopted that.
+    async fn take_name_from_dead_self(&self, later: &BranchRecord) -> Result<()> {
+        let free = self.rows.transact(|transaction| async move {
+            let holder = transaction.get(&later.branch.key()).await?;
+            let is_self = |it: &Branch| it.id == later.branch.id && it.change.is_none();
+            let Some(holder) = holder.filter(is_self) else { return Ok(()) };
+            let mut former = history::row_of(&transaction, holder.timeline_ref()).await?;
+            if former.membership == Some(Membership::UNKNOWN) {
+                former.membership = self.first_members(former.reference()).await?;
+            }
+            if former.id != later.timeline.id
+                && former.seats().next().is_some()
+                && self.unchecked_log(&former).is_gone().await
+            {
+                transaction.delete(holder.key());
+                transaction.put(&set_aside(holder));
+            }
+            Ok(())
+        });
+        free.await
     }
 
     async fn is_reachable(&self, timeline: TimelineRef) -> Result<bool> {

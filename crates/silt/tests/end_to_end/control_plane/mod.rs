@@ -9,6 +9,7 @@ mod fuzz;
 mod getting_through;
 mod half_broken;
 mod healing;
+mod held_records;
 mod late_requests;
 mod minority;
 mod names;

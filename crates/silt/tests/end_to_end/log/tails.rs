@@ -145,6 +145,15 @@ async fn restore_a_catalog_from_before(rescue: impl AsyncFnOnce(&Cluster)) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn commits_on_acceptors_that_return_after_a_rescue_get_a_branch_of_their_own() {
+    rescue_before_acceptors_return(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_do_those_on_one_that_returns_to_the_survivor() {
+    rescue_before_acceptors_return(1).await;
+}
+
+async fn rescue_before_acceptors_return(disks_lost: usize) {
     const AWAY: [&str; 2] = ["acceptor-1", "acceptor-2"];
     let cluster = shop().await;
     cluster.kill_node(SURVIVOR).await;
@@ -155,12 +164,20 @@ async fn commits_on_acceptors_that_return_after_a_rescue_get_a_branch_of_their_o
     for node in SERVERS.into_iter().chain([SURVIVOR]) {
         cluster.start_node(node).await;
     }
-    for node in AWAY {
+    let (lost, off) = AWAY.split_at(disks_lost);
+    for node in lost {
+        std::fs::remove_dir_all(cluster.dir_of(node)).unwrap();
+        cluster.start_node(node).await;
+    }
+    for node in off {
         until_state_is(&cluster, node, NodeState::Down).await;
     }
-    cluster.silt("rescue shop/main --accept-loss --switched-off acceptor-1,acceptor-2").await;
+    until("it is stranded", async || cluster.silt("rescue").await.contains("shop/main")).await;
+    cluster.silt(&format!("rescue shop/main --accept-loss --switched-off {}", off.join(","))).await;
+    // So that the task which waits for them has run.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
 
-    for node in AWAY {
+    for node in off {
         cluster.start_node(node).await;
     }
     let api = cluster.api().await;
