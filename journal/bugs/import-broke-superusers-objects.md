@@ -20,3 +20,6 @@ and default privileges on what `app` makes. A first superuser called `app` lost 
 
 **Tests.** `what_superusers_made_answers_as_it_did`, `without_row_security_no_role_bypasses_it_and_a_function_stays_with_its_table`, `bypassrls_does_not_pass_a_superusers_row_security`,
 `under_forced_row_security_a_superusers_function_stays_with_its_table`, `a_first_superuser_app_keeps_its_default_privileges`, `a_sources_own_app_stays_under_row_security`.
+
+A model's review found that the library's refusal also hit `app`'s own tables under `--fork-superuser`. It no longer applies where `app` is a superuser:
+`bypassrls_opens_the_tables_of_an_app_that_is_a_superuser`.

@@ -58,7 +58,8 @@ unsafe fn refusal(access: &Access) -> Option<&'static CStr> {
         let is_refused = access.passes_row_security()
             && access.is_of_superusers_relation()
             && !access.is_by_superuser()
-            && !unsafe { secrets::has_superuser_logged_in() };
+            // Where `app` is a superuser, the URL opens everything, and the tenant's own tables are such.
+            && !unsafe { secrets::has_superuser_logged_in() || secrets::is_app_superuser() };
         is_refused.then_some(
             c"permission denied: a role with BYPASSRLS cannot use a superuser's table that has row \
             security",

@@ -144,6 +144,15 @@ pub unsafe fn has_superuser_logged_in() -> bool {
 
 /// # Safety
 /// As for [`is_superuser`].
+pub unsafe fn is_app_superuser() -> bool {
+    // SAFETY: this is its type in `acl.h`.
+    unsafe {
+        is_superuser(call!(c"get_role_oid"(c"app".as_ptr() => *const c_char, true => bool) -> u32))
+    }
+}
+
+/// # Safety
+/// As for [`is_superuser`].
 pub unsafe fn owner(catalog: u32, id: u32) -> Option<u32> {
     // SAFETY: these are their types in `objectaddress.h` and `syscache.h`.
     unsafe {

@@ -81,3 +81,16 @@ async fn bypassrls_does_not_pass_a_superusers_row_security() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn bypassrls_opens_the_tables_of_an_app_that_is_a_superuser() {
+    let cluster = Cluster::start().await;
+    let table = "CREATE TABLE own AS SELECT 1; GRANT ALL ON own TO PUBLIC;
+        ALTER TABLE own ENABLE ROW LEVEL SECURITY";
+    cluster.create_tenant("shop").await.execute(table).await;
+    cluster.connect("shop/main --admin").await.execute("CREATE ROLE jobs LOGIN BYPASSRLS").await;
+    cluster.silt("tenant update shop --fork-superuser true").await;
+    cluster.silt("branch create shop/pr").await;
+    let url = cluster.url("shop/pr").await.replacen("//app.", "//jobs.", 1);
+    assert_eq!(Session::connect(&url).await.number("TABLE own").await, 1);
+}
