@@ -68,7 +68,8 @@ async fn the_rules_are_recorded_whatever_is_set_for_app() {
         alter role app set default_transaction_read_only = on"
     );
     let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(&schema));
-    import(&cluster, &source, &rules("keep"), "").await.success();
+    // Postgres 15 writes large objects even in a read-only transaction.
+    import(&cluster, &source, &rules("keep"), "--postgres 18").await.success();
     let refusal = import(&cluster, &source, &rules("hide"), "--refresh").await.failure();
     assert!(refusal.contains("users.phone"), "{refusal}");
 }

@@ -1,6 +1,5 @@
 //! No role that a URL can take reads what superusers keep.
 
-use futures::future::join_all;
 use silt_base::PostgresVersion;
 use silt_postgres::Binaries;
 use silt_testkit::{Cluster, Session, run};
@@ -8,14 +7,13 @@ use tokio::process::Command;
 
 /// Has `admin` run `setup` on `main`, and gives `check` the URL of a fork.
 async fn in_forks_of_every_version(setup: &str, check: impl AsyncFn(&str, PostgresVersion)) {
-    let (cluster, check) = (&Cluster::start().await, &check);
-    let rounds = PostgresVersion::ALL.map(async |version| {
+    let cluster = Cluster::start().await;
+    for version in PostgresVersion::ALL {
         cluster.silt(&format!("tenant create v{version} --postgres {version}")).await;
         cluster.connect(&format!("v{version}/main --admin")).await.execute(setup).await;
         cluster.silt(&format!("branch create v{version}/pr")).await;
         check(&cluster.url(&format!("v{version}/pr")).await, version).await;
-    });
-    join_all(rounds).await;
+    }
 }
 
 async fn assert_denied(session: &Session, statement: &str) {
