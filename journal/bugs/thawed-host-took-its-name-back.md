@@ -9,6 +9,9 @@ the successor counts as down, or if another controller has stored it as the hold
 
 **Not chosen.** Letting the first holder keep the name would delay every restart. Ending the old host would have its supervisor start it again, as a new run.
 
-**Cost.** None. A controller that restarts has forgotten the order, so the name can change hands once more. The rule covers only compute hosts.
+**Cost.** None. The rule covers only compute hosts.
+
+**Open,** as a model's review of this fix found. A controller that restarts has forgotten the order, and the run that it hears second takes the name: at 6 of 6 restarts, that moved it
+and ended the holder's sessions. Its log then calls the thawed host the successor. Not tried: letting the catalog's run keep the name until it has had time to be heard.
 
 **Tests.** `a_host_that_thaws_does_not_take_its_name_back_from_its_successor`, and those in `host_names.rs`.
