@@ -8,16 +8,19 @@
 
 | What | Limit | Every |
 |---|---|---|
-| private and shared memory and page tables, each page counted once | `--compute-memory` | 0.5 s |
+| private and shared memory and page tables, each page counted once | twice `--compute-memory`, and the shared buffers | 0.5 s |
 | processes and threads | 5,120, above what sessions can need | 0.5 s |
 | files, with open ones that have no name; an unreadable directory counts as too much | `--compute-memory`, at least 2 GiB, and 524,288 | 2 s |
 
 A look that takes long is repeated less often, but after 5 s at the latest. Without a memory control group there is no `memfd_create` either.
 
+The limit on memory was first `--compute-memory` itself. A model's review found that one runaway query then ended its compute, and emptied unlogged tables, before its
+process's own limit could fail it. `one_process_that_nears_the_limit_does_not_end_the_others` tests that.
+
 **Not chosen.** Refusing such a machine would refuse containers. `RLIMIT_AS` is also for one process, and counts the library's sparse tables.
 Dividing the memory among all possible processes would leave each too little.
 
-**Cost.** On such a host, a compute whose sessions together pass `--compute-memory` now ends, as it does with control groups. The host reads `/proc` twice a second for each compute.
+**Cost.** On such a host, a compute whose sessions together pass that limit now ends. The host reads `/proc` twice a second for each compute.
 
 ## What is left
 

@@ -65,7 +65,7 @@ pub struct Options {
     /// WAL, and at least an eighth of it
     #[arg(long, env = "SILT_INGEST_LAG_MAX", default_value = "256MiB", value_parser = parse_size)]
     pub ingest_lag_max: u64,
-    /// The most memory for each compute
+    /// The most memory for each compute; without control groups, for each process, and twice it for all
     #[arg(long, env = "SILT_COMPUTE_MEMORY", default_value = "8GiB", value_parser = parse_size)]
     pub compute_memory: u64,
     /// The most databases and tablespaces with which a branch starts. Only an earlier release can

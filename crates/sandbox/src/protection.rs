@@ -10,8 +10,10 @@ const LANDLOCK_WITH_SIGNAL_SCOPE: u32 = 6;
 /// What one sandbox may use.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Limits {
-    /// For the private memory of each process, and for the whole sandbox.
+    /// For the private memory of each process, and with cgroups for the whole sandbox as well.
     pub memory_bytes: u64,
+    /// The shared memory that it is meant to have.
+    pub shared_bytes: u64,
     /// Processes and threads.
     pub processes: u64,
     /// The greatest offset that it may write in any file, including those that it is handed.
@@ -24,6 +26,11 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// One process that keeps growing must meet its own limit first, which fails only an allocation.
+    pub(crate) fn polled_memory_bytes(self) -> u64 {
+        self.memory_bytes.saturating_mul(2).saturating_add(self.shared_bytes)
+    }
+
     /// Polling kills where the kernel would refuse one `fork`, so it spares a mere rush of logins.
     pub(crate) fn polled_processes(self) -> u64 {
         const SLACK: u64 = 5;
@@ -35,6 +42,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             memory_bytes: 4 << 30,
+            shared_bytes: 0,
             processes: 1024,
             file_bytes: 1 << 40,
             directory_bytes: 2 << 30,

@@ -66,7 +66,7 @@ impl Watch {
         if self.protection.polls_processes() && threads > self.limits.polled_processes() {
             return Some("processes");
         }
-        let limit = self.limits.memory_bytes;
+        let limit = self.limits.polled_memory_bytes();
         (self.protection.polls_memory() && has_more_memory(&family, limit >> 10))
             .then_some("memory")
     }

@@ -71,6 +71,7 @@ fn sandbox_limits(options: &Options) -> Limits {
     let scratch_bytes = options.scratch_limit + 2 * options.effective_shared_buffers();
     Limits {
         memory_bytes: options.compute_memory,
+        shared_bytes: options.effective_shared_buffers(),
         file_bytes: scratch_bytes.max(directory_bytes),
         directory_bytes,
         directory_files: databases * FILES_PER_DATABASE,

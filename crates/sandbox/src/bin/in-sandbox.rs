@@ -21,6 +21,7 @@ use silt_sandbox::{Entry, Isolation, Limits, Priority, Sandboxes, Spec};
 
 const LIMITS: Limits = Limits {
     memory_bytes: 512 << 20,
+    shared_bytes: 0,
     processes: 64,
     file_bytes: 32 << 20,
     directory_bytes: 96 << 20,

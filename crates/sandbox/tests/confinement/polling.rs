@@ -29,7 +29,7 @@ fn share(mebibytes: u32) -> String {
 fn the_memory_of_all_processes_counts_together() {
     for mode in UNPRIVILEGED {
         for take in ["vec($x, 24 << 20, 8) = 1", &share(24)] {
-            let program = format!("for (1..4) {{ fork or do {{ {take}; sleep 60; exit }} }}");
+            let program = format!("for (1..7) {{ fork or do {{ {take}; sleep 60; exit }} }}");
             assert!(!survives(mode, &program, PATIENCE_SECONDS), "{mode:?}: {take}");
         }
     }
@@ -39,6 +39,13 @@ fn the_memory_of_all_processes_counts_together() {
 fn memory_that_processes_share_counts_once() {
     let program = "vec($x, 24 << 20, 8) = 1; for (1..8) { fork or do { sleep 60; exit } }";
     assert!(survives(Mode::Landlock, program, 3));
+}
+
+/// Its next allocation fails instead, which in Postgres costs only a statement.
+#[test]
+fn one_process_that_nears_the_limit_does_not_end_the_others() {
+    let program = format!("{}; vec($x, 48 << 20, 8) = 1", share(48));
+    assert!(survives(Mode::Landlock, &program, 3));
 }
 
 #[test]
@@ -70,9 +77,9 @@ fn files_count_together_however_they_are_hidden() {
 
 /// An open bug: see the README's known issues.
 #[test]
-#[should_panic(expected = "it keeps 96 MiB")]
+#[should_panic(expected = "it keeps 160 MiB")]
 fn shared_memory_counts_though_no_page_table_has_it() {
     let hide = format!("syscall(MADVISE, $at, 8 << 20, {})", libc::MADV_DONTNEED);
-    let program = format!("for (1..12) {{ {}; {hide} }}", share(8));
-    assert!(!survives(Mode::Landlock, &program, 3), "it keeps 96 MiB");
+    let program = format!("for (1..20) {{ {}; {hide} }}", share(8));
+    assert!(!survives(Mode::Landlock, &program, 3), "it keeps 160 MiB");
 }
