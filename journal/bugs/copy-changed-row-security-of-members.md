@@ -4,7 +4,7 @@
 
 | Showed | Cause | Fix |
 |---|---|---|
-| A member of a role with `BYPASSRLS` got 3 rows for 1 in its own view, and 1 for 3 in that role's | A policy stood in for the attribute | [The attribute comes along](copy-changed-row-security.md) |
+| A member of a role with `BYPASSRLS` got 3 rows for 1 in its own view, and 1 for 3 in that role's | A policy stood in for the attribute | The first stops the copy. The second is open |
 | The materialized view of a member of `app` stored 1 row of 3 | It was filled before that membership was made | It is filled under the final memberships. From 16 on those cannot be made, so row security stops the copy |
 | A superuser's member, and an ordinary `admin`'s view, got 3 rows for 1 | A former superuser and `app` join every owner | The copy stops and names them, unless `--partial` is given |
 

@@ -4,10 +4,10 @@
 
 **Showed.** It saw one of the three rows of another role's table.
 
-**Cause.** It left the owner's role like an ordinary `app`, and the copy did not give it the attribute.
+**Cause.** It left the owner's role like an ordinary `app`, and a copy cannot give it the attribute.
 
-**Fix.** Such an `app` keeps `BYPASSRLS`. It stays a member of every role, and the import says so.
+**Fix.** Such an `app` stays a member of every role, and the import says so.
 
-**Cost.** It has more privileges than in the source.
+**Cost.** It has more privileges than in the source. Forced row security still applies to it.
 
-**Tests.** `forced_row_security_passes_over_an_app_that_was_a_superuser`, `an_app_with_bypassrls_still_sees_every_row`.
+**Test.** `an_app_with_bypassrls_still_sees_every_row`.

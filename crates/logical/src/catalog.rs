@@ -27,7 +27,7 @@ pub struct Roles {
     pub made: Vec<String>,
     /// Unquoted.
     pub superusers: Vec<String>,
-    /// From row security, if the database has any. Unquoted.
+    /// From row security. Unquoted.
     pub exempt: Vec<String>,
 }
 
@@ -37,8 +37,7 @@ impl Roles {
         ARRAY(SELECT quote_ident(rolname) FROM pg_roles
             WHERE rolname !~ '^pg_' AND rolname NOT IN ('app', 'admin', 'silt_role_admin')) AS made,
         ARRAY(SELECT rolname FROM pg_roles WHERE rolsuper AND rolname !~ '^pg_') AS superusers,
-        ARRAY(SELECT rolname FROM pg_roles WHERE (rolsuper OR rolbypassrls) AND rolname !~ '^pg_'
-            AND EXISTS (SELECT FROM pg_class WHERE relrowsecurity)) AS exempt";
+        ARRAY(SELECT rolname FROM pg_roles WHERE rolsuper OR rolbypassrls) AS exempt";
 }
 
 #[derive(Clone, Deserialize)]

@@ -119,7 +119,6 @@ impl Plan {
         let (count, turns) = (idle.len(), Semaphore::new(idle.len()));
         let workers = &Workers { idle: Mutex::new(idle), count, turns, bytes_done: Arc::default() };
         in_order(&session, self.steps_of(Phase::BeforeRows)).await?;
-        target.exempt(&session, &self.snapshot.roles.exempt).await?;
 
         let total = tables.iter().flat_map(|(_, ranges)| ranges).map(|it| it.bytes).sum();
         let report = async {

@@ -254,15 +254,19 @@ impl Plan {
     }
 
     fn exemptions(&self) -> Step {
-        let superusers = self.snapshot.roles.superusers.iter();
-        let others = superusers.filter(|it| ![APP_ROLE, ADMIN_ROLE].contains(&&***it));
-        let roles = Vec::from_iter(others.map(|it| escape_literal(it))).join(", ");
-        let sql = format!(
-            "SELECT set_config('silt.former_superusers', ARRAY[{roles}]::name[]::text, true);
-            {FORMER_SUPERUSERS}"
-        );
+        let list = |setting: &str, roles: &[String]| {
+            let others = roles.iter().filter(|it| ![APP_ROLE, ADMIN_ROLE].contains(&&***it));
+            let roles = Vec::from_iter(others.map(|it| escape_literal(it))).join(", ");
+            format!("SELECT set_config('silt.{setting}', ARRAY[{roles}]::name[]::text, true);")
+        };
+        let sql = [
+            &list("former_superusers", &self.snapshot.roles.superusers),
+            &list("exempt_roles", &self.snapshot.roles.exempt),
+            FORMER_SUPERUSERS,
+            include_str!("sql/exemptions.sql"),
+        ];
         let what = "the access of superusers' views and functions".into();
-        Step { is_essential: true, ..Step::new(Phase::Exemptions, what, sql) }
+        Step { is_essential: true, ..Step::new(Phase::Exemptions, what, sql.concat()) }
     }
 
     /// Has a superuser create those of the source's extensions that an operator has named. Of the

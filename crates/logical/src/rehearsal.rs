@@ -4,7 +4,6 @@ use std::collections::HashSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use postgres_protocol::escape::escape_literal;
-use serde::Deserialize;
 use silt_base::{Context, Result};
 
 use crate::archive::Section;
@@ -25,7 +24,7 @@ const RELATIONS: [&str; 3] = ["TABLE", "SEQUENCE", "MATERIALIZED VIEW"];
 /// An empty branch.
 pub struct Target {
     pub app: Server,
-    /// Used only for [`Plan::vouch_for`], and to give `BYPASSRLS`.
+    /// Used only for [`Plan::vouch_for`].
     pub admin: Server,
 }
 
@@ -40,26 +39,6 @@ impl Target {
         }
         Ok(())
     }
-
-    /// Gives `roles` `BYPASSRLS`, which opens only tables whose owner `app` can become anyway.
-    /// That takes a superuser, who gets nothing but numbers, and stays out of the copy's database.
-    pub(crate) async fn exempt(&self, session: &Session, roles: &[String]) -> Result<()> {
-        #[derive(Deserialize)]
-        struct Role {
-            oid: u32,
-        }
-        if roles.is_empty() {
-            return Ok(());
-        }
-        let names = Vec::from_iter(roles.iter().map(|it| escape_literal(it))).join(", ");
-        let query = format!("SELECT oid::int8 FROM pg_catalog.pg_roles WHERE rolname IN ({names})");
-        let roles: Vec<Role> = session.rows(&query).await?;
-        let oids = Vec::from_iter(roles.iter().map(|it| it.oid.to_string())).join(",");
-        let give =
-            format!("UPDATE pg_authid SET rolbypassrls = true WHERE oid = ANY ('{{{oids}}}')");
-        let given = self.admin.with("dbname", "postgres").connect(&give).await;
-        given.map(drop).context("giving BYPASSRLS as admin")
-    }
 }
 
 impl Plan {
@@ -70,13 +49,8 @@ impl Plan {
         target.run_as_admin(&self.vouched).await?;
         // The source's functions may change how their session spells names.
         let (session, observer) = &tokio::try_join!(target.session(), target.session())?;
-        let mut refusals = Vec::new();
-        let (early, late) = self.steps.split_at(self.steps_of(Phase::BeforeRows).len());
-        for (steps, exempt) in [(early, &self.snapshot.roles.exempt[..]), (late, &[])] {
-            let attempts = stream::iter(steps).map(|step| self.attempt(session, step));
-            refusals.extend(attempts.buffered(PIPELINE).try_collect::<Vec<_>>().await?);
-            target.exempt(observer, exempt).await?;
-        }
+        let attempts = stream::iter(&self.steps).map(|step| self.attempt(session, step));
+        let refusals: Vec<_> = attempts.buffered(PIPELINE).try_collect().await?;
 
         let refused = self.steps.iter().zip(&refusals).filter(|(_, refusal)| refusal.is_some());
         let refused = refused.filter_map(|(step, _)| Some(step.entry.as_ref()?.oid)).collect();

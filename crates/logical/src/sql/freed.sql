@@ -19,4 +19,17 @@ JOIN pg_depend ON (classid, objid, refclassid, refobjid) = (w.tableoid, w.oid, v
 WHERE rolname = 'admin' AND NOT EXISTS (
     SELECT FROM pg_options_to_table(v.reloptions)
     WHERE CASE option_name WHEN 'security_invoker' THEN option_value::bool END)
+UNION
+-- The policy of `exemptions.sql` cannot tell whose view is read.
+SELECT format('the row security of %s in %s', c.oid::regclass, v.oid::regclass),
+    format('its owner would inherit the exemption of %I', exempt.rolname), true
+FROM pg_class v JOIN pg_roles owner ON owner.oid = v.relowner JOIN pg_rewrite w ON ev_class = v.oid
+JOIN pg_depend ON (classid, objid) = (w.tableoid, w.oid)
+JOIN pg_class c ON (c.tableoid, c.oid) = (refclassid, refobjid), pg_roles exempt
+WHERE c.relrowsecurity AND NOT (owner.rolsuper OR owner.rolbypassrls)
+    AND (c.relforcerowsecurity OR NOT pg_has_role(owner.oid, c.relowner, 'usage'))
+    AND (exempt.rolsuper OR exempt.rolbypassrls) AND exempt.rolname NOT IN ('app', 'admin')
+    AND pg_has_role(owner.oid, exempt.oid, 'usage') AND exempt.oid IN (
+        SELECT relowner FROM pg_class WHERE relhasrules AND oid >= 16384
+        UNION SELECT proowner FROM pg_proc WHERE prosecdef)
 ORDER BY what

@@ -4,8 +4,7 @@ FROM pg_database WHERE NOT datistemplate AND datname <> current_database()
 UNION ALL
 SELECT format('%s of role %I', powers, rolname), 'no role gets more power than app has'
 FROM pg_roles, concat_ws(', ', CASE WHEN rolsuper THEN 'SUPERUSER' END,
-    CASE WHEN rolreplication THEN 'REPLICATION' END,
-    CASE WHEN rolbypassrls AND NOT EXISTS (SELECT FROM pg_class WHERE relrowsecurity) THEN 'BYPASSRLS' END) powers
+    CASE WHEN rolreplication THEN 'REPLICATION' END, CASE WHEN rolbypassrls THEN 'BYPASSRLS' END) powers
 WHERE powers <> '' AND rolname <> 'admin'
 UNION ALL
 SELECT format('prepared transaction %L', gid), 'it has not committed'
@@ -26,8 +25,18 @@ FROM pg_inherits WHERE inhdetachpending
 UNION ALL
 SELECT 'role admin', 'what it owns passes to app' FROM pg_roles WHERE rolname = 'admin'
 UNION ALL
+SELECT format('the exemption of %I''s views and functions from policy %I on %s', rolname, polname, polrelid::regclass),
+    'only BYPASSRLS lifts a restrictive policy'
+FROM pg_policy JOIN pg_class c ON c.oid = polrelid, pg_roles r
+WHERE NOT polpermissive AND relrowsecurity AND (rolsuper OR rolbypassrls)
+    AND (relforcerowsecurity OR relowner <> r.oid AND (NOT rolsuper OR relowner = to_regrole('app')
+        OR relowner IN (SELECT oid FROM pg_roles WHERE rolsuper)))
+    AND r.oid IN (
+        SELECT relowner FROM pg_class WHERE relhasrules AND oid >= 16384
+        UNION SELECT proowner FROM pg_proc WHERE prosecdef)
+UNION ALL
 SELECT DISTINCT format('the exemption of view %s from forced row security', v.oid::regclass),
-    'it passes from admin to app'
+    format('it does not hold for members of %I, such as an app that the source lacks', rolname)
 FROM pg_class v JOIN pg_roles r ON r.oid = v.relowner JOIN pg_rewrite w ON ev_class = v.oid
 JOIN pg_depend ON (classid, objid) = (w.tableoid, w.oid) JOIN pg_class c ON (c.tableoid, c.oid) = (refclassid, refobjid)
-WHERE v.relkind = 'v' AND rolname = 'admin' AND (rolsuper OR rolbypassrls) AND c.relrowsecurity AND c.relforcerowsecurity
+WHERE v.relkind = 'v' AND (rolsuper OR rolbypassrls) AND c.relrowsecurity AND c.relforcerowsecurity

@@ -10,7 +10,7 @@ reached (view, read) AS (
     UNION SELECT view, edges.read FROM reached JOIN edges ON reader = reached.read
 )
 SELECT c.oid::int8, format('%I.%I', nspname, c.relname) AS name, pg_get_userbyid(c.relowner) AS owner,
-    c.relowner IN (SELECT oid FROM pg_roles WHERE rolname = 'admin' AND (rolsuper OR rolbypassrls))
+    c.relowner IN (SELECT oid FROM pg_roles WHERE rolname IN ('app', 'admin') AND (rolsuper OR rolbypassrls))
         AND EXISTS (SELECT FROM pg_class WHERE relrowsecurity AND relforcerowsecurity) AS loses_exemption,
     c.relowner IN (
         SELECT r.oid FROM pg_roles r, pg_roles app

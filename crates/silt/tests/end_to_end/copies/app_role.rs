@@ -47,37 +47,21 @@ async fn app_keeps_what_it_had_through_admin() {
     app_reads_all_notes(&grants.map(|it| format!("{roles}; {NOTES}; {it}"))).await;
 }
 
-fn forced_on_a_superuser(owner: &str) -> String {
-    format!(
-        "create role {owner} superuser; set role {owner}; {NOTES}; {GUARD};
-        alter table notes force row level security; create materialized view kept as table notes"
-    )
-}
-
-#[tokio::test]
-async fn forced_row_security_passes_over_an_app_that_was_a_superuser() {
-    let schema = forced_on_a_superuser("app");
-    let swap = "alter table notes rename to base; alter table kept rename to notes";
-    app_reads_all_notes(&[format!("{schema}; {swap}"), schema]).await;
-}
-
-#[tokio::test]
-async fn a_superusers_view_passes_forced_and_restrictive_policies() {
-    let schema = format!(
-        "{NOTES}; {GUARD}; alter table notes force row level security;
-        create policy never on notes as restrictive using (false);
-        alter table notes rename to base; create view notes as table base"
-    );
-    app_reads_all_notes(&[schema]).await;
-}
-
 #[tokio::test]
 async fn a_materialized_view_that_row_security_would_thin_stops_the_copy() {
-    let schema = forced_on_a_superuser("admin");
-    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(&schema));
-    let refusal = cluster.try_silt(&source.import("")).await.failure();
-    let (_, fatal) = refusal.split_once("nothing was copied").expect(&refusal);
-    assert!(fatal.contains("the rows of public.kept"), "{refusal}");
+    let cluster = &Cluster::start().await;
+    let rounds = ["app", "admin"].map(async |owner| {
+        let schema = format!(
+            "create role {owner} superuser; set role {owner}; {NOTES}; {GUARD};
+            alter table notes force row level security; create materialized view kept as table notes"
+        );
+        let source = Hosted::with(&schema).await;
+        let import = format!("tenant import {owner} --from {}", source.url());
+        let refusal = cluster.try_silt(&import).await.failure();
+        let (_, fatal) = refusal.split_once("nothing was copied").expect(&refusal);
+        assert!(fatal.contains("the rows of public.kept"), "{refusal}");
+    });
+    join_all(rounds).await;
 }
 
 #[tokio::test]
@@ -102,11 +86,13 @@ async fn a_materialized_view_of_a_member_of_app_has_all_its_rows_or_stops_the_co
 async fn what_would_escape_row_security_through_admin_or_a_superuser_stops_the_copy() {
     let schema = format!(
         "create role admin; create role clerk; create role web in role postgres; {NOTES}; {GUARD};
-        alter table notes owner to clerk; create view mine as table notes; alter view mine owner to admin"
+        alter table notes owner to clerk; create view mine as table notes; alter view mine owner to admin;
+        create role jobs bypassrls; create view every as table notes; alter view every owner to jobs;
+        create role staff in role jobs; create view few as table notes; alter view few owner to staff"
     );
     let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(&schema));
     let refusal = cluster.try_silt(&source.import("")).await.failure();
-    for what in ["public.notes for role web", "public.notes in public.mine"] {
+    for what in ["public.notes for role web", "public.notes in public.mine", "in public.few"] {
         assert!(refusal.contains(what), "{refusal}");
     }
 }
