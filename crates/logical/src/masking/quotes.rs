@@ -127,7 +127,12 @@ impl Quotes {
                 };
                 if let Some(hash) = quote.replacement(value, after, place) {
                     changes.insert(start, (end, hash));
-                    notes.insert(note("a value", "it is masked there too"));
+                    // The match may be a coincidence, so only the user may let code change.
+                    let is_essential = place != Place::Comment;
+                    notes.insert(Omission {
+                        is_essential,
+                        ..note("a value", "its hash takes its place")
+                    });
                 } else if place == Place::Comment
                     || quote.stands_out(value)
                     || before.ends_with('\'') && after.starts_with('\'')

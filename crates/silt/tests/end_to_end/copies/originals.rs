@@ -26,7 +26,10 @@ async fn a_value_that_the_schema_quotes_is_masked_there_too() {
         alter database postgres set application_name = 'hunter@example.com'"
     );
     let (cluster, source) = tokio::join!(Cluster::start_embedded(), Hosted::with(&schema));
-    let said = import(&cluster, &source, &rules("hash"), "").await;
+    let refusal = import(&cluster, &source, &rules("hash"), "").await.failure();
+    let (_, fatal) = refusal.split_once("nothing was copied").expect(&refusal);
+    assert!(fatal.contains("is_banned") && !fatal.contains("comment"), "{refusal}");
+    let said = import(&cluster, &source, &rules("hash"), "--partial").await;
     for note in [
         "out a value of public.users.email in function is_banned",
         "out the masking of a value of public.users.plan in view chosen",
