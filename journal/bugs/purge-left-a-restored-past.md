@@ -21,3 +21,7 @@ that share a timeline: 0.2 would not keep the count.
 
 **Tests.** `a_restored_branch_s_past_goes_with_the_last_branch_that_had_it`, `purging_a_restore_s_keeper_frees_what_only_it_read_and_leaves_the_shared_past`,
 `an_end_that_is_given_up_is_freed_and_refused_and_all_before_it_stays`.
+
+**A model's review of the fix** found that it dropped too much. A restore to a timeline's very start leaves the branch on no descendant of that timeline, so purging
+the keeper cut the past of the branch's children. A branch now also claims what its parents claim, up to one that is purged:
+`a_child_keeps_its_past_when_its_parent_is_restored_to_its_start_and_the_keeper_purged`. So a child also keeps its parent's earlier timelines through a reset, for the history window.

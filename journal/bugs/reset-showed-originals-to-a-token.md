@@ -15,3 +15,5 @@ Forks that were reset so earlier cannot be told from others; the changelog says 
 a time before its first commit, as its token never could: that time meant a commit of the parent from before the fork. It now means the fork's start.
 
 **Tests.** `a_token_s_fork_is_restored_to_a_time_before_its_first_commit`, `nobody_resets_a_token_s_fork_to_what_the_token_may_not_see`.
+
+**Open**, from a second review: a fork that was once protected counts as taken from its maker, though its password is the same.

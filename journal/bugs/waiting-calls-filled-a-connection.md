@@ -36,3 +36,6 @@ exports and for pieces of imports, go to whoever comes first; this fix does not 
 and not within 10 ms. A read or a fork just then waits for one call to an acceptor.
 
 **Tests.** `transport::tests::waiting`, `a_sleeping_branch_s_acceptors_are_not_polled_until_a_call_waits`, `a_tenant_s_logins_leave_room_for_the_operator_s`.
+
+**Held for 20 minutes** on one machine with 32 cores and a load of 60 to 290 from other work. A tenant of 64 shards made, wrote and stopped 2,000 branches, one every 0.6 s,
+and none failed. A small tenant beside it had 160 runs, all right: the median took 0.8 s, and the slowest 20 s.

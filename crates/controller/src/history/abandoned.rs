@@ -4,6 +4,7 @@
 //! So the purge of one branch cannot tell by itself what may go.
 
 use std::collections::{HashMap, HashSet};
+use std::iter::successors;
 
 use futures::{StreamExt, TryStreamExt};
 use silt_base::{ClusterVersion, Lsn, Result, TimelineId};
@@ -42,8 +43,7 @@ impl History {
         let Some(tenant) = ended.first().map(|it| it.tenant.id) else { return Ok(()) };
         let deleted = self.rows.scan(DeletedBranch::starting(tenant, "")).map_ok(|it| it.branch);
         let branches = self.rows.scan(Branch::of(tenant)).chain(deleted);
-        let origin = |it: Branch| (it.timeline, it.parent.map_or(Lsn::ZERO, |_| it.forked_at));
-        let origins = branches.map_ok(origin).try_collect().await?;
+        let origins = origins(&branches.try_collect::<Vec<_>>().await?);
         for timeline in ended {
             if self.may_be_claimed(timeline, &origins).await? {
                 continue;
@@ -146,4 +146,17 @@ impl History {
         }
         Ok((first > after).then_some(first))
     }
+}
+
+/// Where the past of each branch's timeline begins. It includes that of the branch's parents, up to one
+/// that is purged: a restore can leave a parent's former timeline with no other descendant of its own.
+fn origins(branches: &[Branch]) -> HashMap<TimelineId, Lsn> {
+    let by_id = HashMap::<_, _>::from_iter(branches.iter().map(|it| (it.id.0, it)));
+    let own = |it: &Branch| it.parent.as_ref().map_or(Lsn::ZERO, |_| it.forked_at);
+    let origin = |branch| {
+        let line =
+            successors(Some(branch), |it: &&Branch| by_id.get(&it.parent.as_ref()?.0.0).copied());
+        line.take(branches.len()).map(own).fold(Lsn::MAX, Ord::min)
+    };
+    branches.iter().map(|it| (it.timeline, origin(it))).collect()
 }

@@ -272,3 +272,16 @@ async fn purging_a_restore_s_keeper_frees_what_only_it_read_and_leaves_the_share
     assert_eq!(shop.steps("then").await, "1,2");
     assert_eq!(shop.api.scrub("shop").await.unwrap().problems, [""; 0]);
 }
+
+#[tokio::test]
+async fn a_child_keeps_its_past_when_its_parent_is_restored_to_its_start_and_the_keeper_purged() {
+    let shop = Shop::start().await;
+    shop.write("main", 1).await;
+    let start = shop.fork("parent", "main", None).await.unwrap().forked_at;
+    let early = shop.write("parent", 2).await;
+    shop.write("parent", 3).await;
+    shop.fork("child", "parent", None).await.unwrap();
+    shop.cluster.silt(&format!("branch restore shop/parent --at {start} --keep-as kept")).await;
+    shop.cluster.silt("branch delete shop/kept --purge").await;
+    assert_eq!(shop.steps_at("child", early).await, "1,2");
+}
