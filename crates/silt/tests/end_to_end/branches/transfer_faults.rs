@@ -89,11 +89,13 @@ async fn transfers_pass_over_a_url_that_is_not_silts_and_a_controller_that_fails
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_export_goes_on_when_its_page_server_is_replaced() {
-    let cluster = Cluster::builder().embedded().without_starting(&["pageserver-2"]).start().await;
-    cluster.create_tenant("shop").await.execute("create table notes as select 'kept'").await;
+    let cluster = Cluster::builder().embedded().arguments("--pageservers 1").start().await;
+    let beyond_buffers =
+        "create table notes as select repeat('x', 900) from generate_series(1, 30000)";
+    cluster.create_tenant("shop").await.execute(beyond_buffers).await;
     let api = cluster.api().await;
     let (_, mut download) = api.export("shop", "main", None).await.unwrap();
-    cluster.start_node("pageserver-2").await;
+    cluster.silt("up --detach --pageservers 2").await;
     cluster.silt("node drain pageserver-1").await;
     cluster.kill_node("pageserver-1").await;
     let mut left = download.length();

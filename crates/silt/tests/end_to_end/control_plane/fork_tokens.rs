@@ -209,8 +209,10 @@ async fn nobody_resets_a_token_s_fork_to_what_the_token_may_not_see() {
 async fn a_token_s_fork_is_restored_to_a_time_before_its_first_commit() {
     let shop = Shop::start().await;
     shop.write("main", 1).await;
-    shop.cluster.silt("compute stop shop/main").await;
     let ci = shop.api.with_token(Some(&shop.token("--forks-only --from main").await));
+    // The WAL then goes on past the last commit.
+    shop.connect("main").await.execute("begin; delete from steps; rollback").await;
+    shop.cluster.silt("compute stop shop/main").await;
     ci.create_branch("shop", &CreateBranch::fork("pr", "main")).await.unwrap();
     let pause = || tokio::time::sleep(std::time::Duration::from_secs(1));
     pause().await;
