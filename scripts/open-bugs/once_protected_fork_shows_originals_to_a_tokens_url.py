@@ -2,7 +2,7 @@
 reads originals. In the control it is never protected.
 """
 
-from lib.review_second_t import *
+from lib.masked_fork import *
 
 c, ci = shop()
 url = must(c, ci, "POST", B, {"name": "pr", "from": "masked"})["url"]
