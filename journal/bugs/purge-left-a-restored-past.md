@@ -25,3 +25,5 @@ that share a timeline: 0.2 would not keep the count.
 **A model's review of the fix** found that it dropped too much. A restore to a timeline's very start leaves the branch on no descendant of that timeline, so purging
 the keeper cut the past of the branch's children. A branch now also claims what its parents claim, up to one that is purged:
 `a_child_keeps_its_past_when_its_parent_is_restored_to_its_start_and_the_keeper_purged`. So a child also keeps its parent's earlier timelines through a reset, for the history window.
+
+**Open**, from a second review: a cleanup just after such a purge failed as not kept in 16 of 194 rounds, probably because two overlap. The next one works.

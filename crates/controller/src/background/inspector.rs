@@ -103,6 +103,8 @@ impl Inspector {
             let paths = silt_objects::list(&self.objects, &folder).await?;
             objects.extend(paths.into_iter().map(|path| (path, check)));
         }
+        let note = silt_objects::deletion_note_path(tenant, Some(id));
+        objects.retain(|(path, _)| *path != note);
         let mut report = ScrubReport::default();
         for (path, check) in objects {
             let object = async { self.objects.get(&path).await?.bytes().await };

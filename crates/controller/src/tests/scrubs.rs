@@ -41,3 +41,16 @@ async fn scrub_does_not_pass_uploads_that_the_catalog_has_forgotten() {
     controller.inspector.objects.put(&layer, "".into()).await.unwrap();
     controller.inspector.scrub(tenant).await.expect_err("it needs a page server");
 }
+
+#[tokio::test]
+async fn scrub_passes_the_note_of_a_deletion() {
+    let fixture = Fixture::new().await;
+    fixture.end_after_an_upload().await;
+    let Fixture { controller, tenant, main, .. } = &fixture;
+    let note = silt_objects::deletion_note_path(main.tenant.id, Some(main.id));
+    for path in [&note, &timeline_prefix(main.tenant.id, main.id).join("any")] {
+        controller.inspector.objects.put(path, "".into()).await.unwrap();
+    }
+    let problems = controller.inspector.scrub(tenant).await.unwrap().problems.join("\n");
+    assert!(!problems.contains(note.as_ref()), "{problems}");
+}
