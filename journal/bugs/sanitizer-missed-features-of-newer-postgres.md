@@ -8,7 +8,6 @@
 | An import kept memberships in `pg_maintain` and `pg_create_subscription`. `app` may take any ordinary role, and so had both | They are revoked, by OID, since a source can rename a role in its catalog |
 | On 17.10, no login to a read-only URL of an import's first moment succeeded if the source had a login trigger. Dropping the trigger leaves `dathasloginevt` set, and the next login takes a lock to clear it, which a standby refuses. 18.6 does not try | The sanitizer clears the flag |
 
-**Left.** On 17.10 the third still happens at a moment between an `admin`'s own dropping of the last login trigger and the next login.
-`event_triggers=off` on read-only computes would hide that, but would also skip a trigger that is meant to refuse logins.
+The third also happened [after an `admin` dropped a trigger](dropped-login-trigger-closed-a-moment.md).
 
 **Tests.** In `end_to_end/versions`.

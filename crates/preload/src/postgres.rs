@@ -17,6 +17,7 @@ pub mod extensions;
 pub mod init_forks;
 pub mod interrupts;
 pub mod log;
+pub mod login_triggers;
 pub mod logins;
 pub mod parameters;
 pub mod reminder;

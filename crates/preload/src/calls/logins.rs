@@ -7,6 +7,7 @@ use std::ffi::{CStr, c_int};
 use std::sync::OnceLock;
 
 use super::COMPUTE;
+use crate::postgres::login_triggers;
 use crate::postgres::logins::{self, AuthenticationHook, Port};
 use crate::postgres::parameters::{self, SetBy};
 
@@ -32,6 +33,7 @@ unsafe extern "C" fn on_login(port: *const Port, status: c_int) {
     if role != APP_ROLE {
         unsafe { parameters::allow(SetBy::Superusers) };
     }
+    unsafe { login_triggers::skip_if_none_fires() };
     if let Some(Some(next)) = NEXT_HOOK.get() {
         unsafe { next(port, status) };
     }

@@ -105,6 +105,24 @@ async fn the_hosts_own_sessions_fire_no_login_trigger() {
 }
 
 #[tokio::test]
+async fn a_moment_takes_logins_unless_a_login_trigger_refuses_them() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop --postgres 17").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    let create = "create function shut() returns event_trigger language plpgsql
+            as 'begin raise ''closed for repairs''; end';
+        create event trigger shut on login execute function shut()";
+    for change in [create, "alter event trigger shut enable replica", "drop event trigger shut"] {
+        admin.execute(change).await;
+        let url = cluster.url(&format!("shop/main --at {}", cluster.lsn("shop/main").await)).await;
+        match Session::try_connect(&url).await {
+            Ok(_) => assert_ne!(change, create),
+            Err(why) => assert!(change == create && why.contains("repairs"), "{change}: {why}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn sanitizing_fires_no_login_trigger_and_has_no_transaction_timeout() {
     let cluster = Cluster::start().await;
     cluster.silt("tenant create shop --postgres 17").await;
