@@ -10,6 +10,9 @@
 
 **Other ways.** `INHERIT false` would take what the superuser owns from its member. A stand-in for `admin` would need its name changed in `pg_dump`'s statements.
 
-**Left open.** Without row security, a superuser's member still gains the other owners' privileges. No catalog says what an ordinary `admin`'s `SECURITY DEFINER` function reads, so it is not named.
+No catalog says what an ordinary `admin`'s `SECURITY DEFINER` function reads. So it stops the copy if row security limits `admin` in any table that it may use.
+
+**Left open.** Without row security, a superuser's member still gains the other owners' privileges. That, and the view of a role with `BYPASSRLS`, are named and refuse nothing.
+A member inherits whatever a grant gives. Only an attribute would reach the role alone, and that [takes a superuser](copy-changed-row-security.md).
 
 **Tests.** `a_materialized_view_of_a_member_of_app_has_all_its_rows_or_stops_the_copy`, `what_would_escape_row_security_through_admin_or_a_superuser_stops_the_copy`.

@@ -8,9 +8,11 @@
 
 **Fix.** Exclusion constraints wait too. A table whose generated columns or checks call a function in SQL or PL/pgSQL is loaded after the others, the oldest first.
 
-**Left open.** No catalog says what such a function reads. A column is still computed too early if it reads its own table or a younger one of that kind, and it differs if those rows have changed since.
-`COPY` takes no value for a generated column.
+No catalog says what such a function reads. A column is still computed too early if it reads its own table or a younger one of that kind, and it differs if those rows have changed since.
+`COPY` takes no value for a generated column. So both sides sum the hashes of each such column, and a difference fails the copy unless `--partial` is given.
 
-**Cost.** Such tables load one at a time. That was not timed.
+**Left open.** A masked copy has nothing to compare with, since its values are meant to differ. Nor has a partition by an enum's hash, which gets other rows.
 
-**Test.** `generated_columns_and_exclusion_constraints_wait_for_the_tables_that_they_read`.
+**Cost.** Such tables load one at a time, and each side reads them once more. That was not timed.
+
+**Tests.** `generated_columns_and_exclusion_constraints_wait_for_the_tables_that_they_read`, `a_generated_column_that_comes_out_otherwise_stops_the_copy`.

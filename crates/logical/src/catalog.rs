@@ -62,6 +62,8 @@ pub struct Relation {
     pub is_routed_by_oid: bool,
     /// A generated column or a check calls a function that may read other tables.
     pub may_look_up: bool,
+    /// The stored generated columns that do so. Quoted.
+    pub computed: Vec<String>,
 }
 
 impl Relation {

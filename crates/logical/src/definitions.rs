@@ -52,6 +52,32 @@ pub fn split_keys(steps: &mut Vec<Step>, keys: Vec<Key>) {
     steps.extend(builds);
 }
 
+/// An exclusion constraint of a partitioned table.
+#[derive(Deserialize)]
+pub struct Exclusion {
+    oid: u32,
+    /// The OIDs of the partitions' constraints.
+    parts: HashSet<u32>,
+    /// The schema and name of their indexes.
+    indexes: HashSet<[String; 2]>,
+    /// Gives them those names.
+    rename: String,
+}
+
+/// Has each made for all partitions at once, since Postgres 17 cannot attach their indexes.
+pub fn merge_exclusions(entries: &mut Vec<Entry>, exclusions: Vec<Exclusion>) {
+    for Exclusion { oid, parts, indexes, rename } in exclusions {
+        let is_top = |it: &&mut Entry| it.kind == "CONSTRAINT" && it.oid == oid;
+        let Some(top) = entries.iter_mut().find(is_top) else { continue };
+        top.create = top.create.replacen("ALTER TABLE ONLY ", "ALTER TABLE ", 1) + &rename;
+        entries.retain(|it| match &*it.kind {
+            "CONSTRAINT" => !parts.contains(&it.oid),
+            "INDEX ATTACH" => !indexes.contains(&[it.schema.clone(), it.name.clone()]),
+            _ => true,
+        });
+    }
+}
+
 /// An index whose functions may look up rows and names as they run, so it waits for every table.
 /// From 17 on, Postgres builds it with a search path of its own, which only a function's overrides.
 #[derive(Deserialize)]

@@ -11,6 +11,7 @@ mod connection;
 mod database;
 mod definitions;
 mod environment;
+mod generated;
 mod late_indexes;
 mod load;
 mod masking;

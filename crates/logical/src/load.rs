@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::catalog::{Kind, Relation};
 use crate::connection::Session;
-use crate::plan::Plan;
+use crate::plan::{Omission, Plan};
 use crate::reader::Reader;
 use crate::rehearsal::{PIPELINE, Target};
 use crate::rows::Range;
@@ -95,14 +95,14 @@ impl Workers {
 }
 
 impl Plan {
-    /// Returns once all is saved. `progress` hears how many of the tables' bytes are copied, and
-    /// of how many.
+    /// Returns once all is saved, with the generated columns that differ from the source's.
+    /// `progress` hears how many of the tables' bytes are copied, and of how many.
     pub async fn load(
         &self,
         target: &Target,
         sessions: NonZeroUsize,
         mut progress: impl FnMut(u64, u64),
-    ) -> Result<()> {
+    ) -> Result<Vec<Omission>> {
         if let Some(why) = self.database.create(&target.app).await? {
             return Err(Error::invalid(why));
         }
@@ -127,12 +127,13 @@ impl Plan {
                 tokio::time::sleep(PROGRESS_INTERVAL).await;
             }
         };
+        let differences = Mutex::default();
         tokio::select! {
-            outcome = self.fill(&session, workers, tables) => outcome?,
+            outcome = self.fill(&session, workers, tables, &differences) => outcome?,
             () = report => {}
         }
         progress(total, total);
-        self.finish(target, &session, workers).await
+        self.finish(target, &session, workers).await.and(Ok(differences.into_inner()))
     }
 
     /// All that reads the source. A table gets its indexes as soon as it has its rows.
@@ -141,6 +142,7 @@ impl Plan {
         session: &Session,
         workers: &Workers,
         mut tables: Vec<(&Relation, Vec<Range>)>,
+        differences: &Mutex<Vec<Omission>>,
     ) -> Result<()> {
         let source = &self.snapshot.session;
         let readers = &AtomicU64::new(tables.len() as u64 + 1);
@@ -164,6 +166,15 @@ impl Plan {
             let copied = workers.copy(ranges).await;
             copied.context(format_args!("copying {}", printable(&table.name)))?;
             filled.send_modify(|count| *count += 1);
+            if !table.computed.is_empty() && self.masking.is_none() && !table.is_routed_by_oid {
+                let compare = workers.with(async |worker| {
+                    let source = &mut worker.source.lock().await;
+                    let found = self.differing_columns(table, source, &worker.target).await?;
+                    differences.lock().extend(found);
+                    Ok(())
+                });
+                compare.await.context(format_args!("comparing {}", printable(&table.name)))?;
+            }
             leave().await?;
             // Or every fork would set the same hint bits, and vacuum the same table.
             workers.run(&table.name, &format!("VACUUM (FREEZE) {}", table.name)).await?;

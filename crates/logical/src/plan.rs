@@ -11,7 +11,7 @@ use silt_postgres::image::{ADMIN_ROLE, APP_ROLE, FORMER_SUPERUSERS};
 use crate::archive::Entry;
 use crate::comparison::{ObjectId, Objects};
 use crate::database::Database;
-use crate::definitions::{Key, LateIndex, schema_steps, split_keys};
+use crate::definitions::{Exclusion, Key, LateIndex, merge_exclusions, schema_steps, split_keys};
 use crate::masking::Masking;
 use crate::printable;
 use crate::rows::LargeObject;
@@ -144,6 +144,11 @@ impl Plan {
             source.rows::<Refresh>(include_str!("sql/refreshes.sql")),
             source.row::<Particulars>(include_str!("sql/particulars.sql")),
         )?;
+        let (exclusions, properties) = tokio::try_join!(
+            source.rows::<Exclusion>(include_str!("sql/exclusions.sql")),
+            source.rows::<Step>(include_str!("sql/properties.sql")),
+        )?;
+        settings.extend(properties);
         self.snapshot.check_schemas_unchanged().await?;
         self.mask_schema(&mut entries, &mut settings).await?;
         let environment = &self.snapshot.environment;
@@ -152,6 +157,7 @@ impl Plan {
             !it.kind.ends_with(" ATTACH")
                 || !detached.contains(&[it.schema.clone(), it.name.clone()])
         });
+        merge_exclusions(&mut entries, exclusions);
         steps.extend(schema_steps(entries, &late_indexes));
         split_keys(&mut steps, keys);
         let enter = environment.for_loading();
@@ -217,6 +223,10 @@ impl Plan {
             steps.iter().filter(|it| it.phase == Phase::MembersOfApp && self.version.major() < 16);
         let joins = String::from_iter(joins.map(|it| format!("{};", it.sql)));
         let roles = self.snapshot.roles.made.join(", ");
+        let rejoin = match self.version.major() {
+            ..16 => format!("GRANT {roles} TO {APP_ROLE}; ALTER ROLE {APP_ROLE} INHERIT"),
+            _ => format!("GRANT {roles} TO {APP_ROLE} WITH INHERIT true, SET true"),
+        };
         let refresh =
             |Refresh { name, owner, loses_exemption, is_of_member_of_app, unfilled, .. }| {
                 let may_be_thinned = loses_exemption || is_of_member_of_app && joins.is_empty();
@@ -229,9 +239,7 @@ impl Plan {
                 }
                 // Row security must find `app` with the memberships that it has in the source.
                 if let Some(leave) = leave.filter(|_| owner == APP_ROLE) {
-                    let options =
-                        if self.version.major() < 16 { "" } else { "WITH INHERIT true, SET true" };
-                    sql = format!("{leave}; {sql}; GRANT {roles} TO {APP_ROLE} {options}");
+                    sql = format!("{leave}; {sql}; {rejoin}");
                 } else if let Some(leave) = leave.filter(|_| is_of_member_of_app && !may_be_thinned)
                 {
                     // Likewise its members. `app` can become one only before it has left that role.
@@ -240,7 +248,7 @@ impl Plan {
                     "CREATE PROCEDURE pg_temp.swap() SECURITY DEFINER LANGUAGE plpgsql AS {swap};
                     GRANT ALL ON PROCEDURE pg_temp.swap TO PUBLIC;
                     SET LOCAL ROLE {}; CALL pg_temp.swap(); {sql}; SET LOCAL ROLE NONE;
-                    REVOKE {APP_ROLE} FROM {roles}; GRANT {roles} TO {APP_ROLE};
+                    REVOKE {APP_ROLE} FROM {roles}; {rejoin};
                     DROP PROCEDURE pg_temp.swap",
                     escape_identifier(&owner)
                 );

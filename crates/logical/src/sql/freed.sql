@@ -20,6 +20,13 @@ WHERE rolname = 'admin' AND NOT EXISTS (
     SELECT FROM pg_options_to_table(v.reloptions)
     WHERE CASE option_name WHEN 'security_invoker' THEN option_value::bool END)
 UNION
+-- No catalog says what such a function reads.
+SELECT format('the row security of %s in %s', guarded::regclass, p.oid::regprocedure),
+    'that passes from admin to app, which joins the table''s owner', true
+FROM limits JOIN pg_proc p ON proowner = role AND prosecdef
+WHERE rolname = 'admin' AND (has_any_column_privilege(role, guarded, 'select, insert, update')
+    OR has_table_privilege(role, guarded, 'delete'))
+UNION
 -- The policy of `exemptions.sql` cannot tell whose view is read.
 SELECT format('the row security of %s in %s', c.oid::regclass, v.oid::regclass),
     format('its owner would inherit the exemption of %I', exempt.rolname), true

@@ -40,3 +40,20 @@ SELECT DISTINCT format('the exemption of view %s from forced row security', v.oi
 FROM pg_class v JOIN pg_roles r ON r.oid = v.relowner JOIN pg_rewrite w ON ev_class = v.oid
 JOIN pg_depend ON (classid, objid) = (w.tableoid, w.oid) JOIN pg_class c ON (c.tableoid, c.oid) = (refclassid, refobjid)
 WHERE v.relkind = 'v' AND (rolsuper OR rolbypassrls) AND c.relrowsecurity AND c.relforcerowsecurity
+UNION ALL
+SELECT 'the connection limit of the database', 'it is zero'
+FROM pg_database WHERE datname = current_database() AND datconnlimit = 0
+UNION ALL
+SELECT format('replication origin %I', roname), 'only an import of files keeps it'
+FROM pg_replication_origin WHERE roname !~ '^pg_'
+UNION ALL
+SELECT format('the limits of role %s', member::regrole), format('it is a member of %I, which joins every owner', rolname)
+FROM (SELECT DISTINCT roleid, member FROM pg_auth_members) m JOIN pg_roles r ON r.oid = roleid
+WHERE rolsuper AND rolname !~ '^(pg_|app$|admin$)' AND member IN (SELECT oid FROM pg_roles WHERE NOT rolsuper)
+UNION ALL
+SELECT DISTINCT format('the exemption of view %s from row security', v.oid::regclass),
+    format('it does not hold for members of %I', rolname)
+FROM pg_class v JOIN pg_roles r ON r.oid = v.relowner JOIN pg_rewrite w ON ev_class = v.oid
+JOIN pg_depend ON (classid, objid) = (w.tableoid, w.oid) JOIN pg_class c ON (c.tableoid, c.oid) = (refclassid, refobjid)
+WHERE v.relkind = 'v' AND rolbypassrls AND NOT rolsuper AND c.relrowsecurity AND NOT c.relforcerowsecurity
+    AND NOT pg_has_role(r.oid, c.relowner, 'usage') AND r.oid IN (SELECT roleid FROM pg_auth_members)

@@ -1,5 +1,15 @@
 -- The tables, sequences and materialized views, the largest first.
 -- Names are those of the snapshot, as in pg_dump. A cast to regclass would give the present ones.
+WITH lookups (relation, column_number) AS (
+    SELECT coalesce(adrelid, conrelid, objid), coalesce(adnum, objsubid)
+    FROM pg_depend JOIN pg_proc p ON (p.tableoid, p.oid) = (refclassid, refobjid)
+    JOIN pg_language l ON l.oid = prolang
+    LEFT JOIN (pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum))
+        ON (d.tableoid, d.oid) = (classid, objid)
+    LEFT JOIN pg_constraint k ON (k.tableoid, k.oid) = (classid, objid)
+    -- In Postgres 14, a generated column itself depends on its functions.
+    WHERE lanpltrusted AND (attgenerated <> '' OR contype = 'c' OR objsubid > 0)
+)
 SELECT c.oid::int8, c.reltype::int8 AS row_type, format('%I.%I', n.nspname, c.relname) AS name,
     c.relkind AS kind, root.oid::int8 AS root,
     (SELECT format('%I.%I', nspname, relname) FROM pg_class r JOIN pg_namespace s ON s.oid = relnamespace
@@ -13,15 +23,10 @@ SELECT c.oid::int8, c.reltype::int8 AS row_type, format('%I.%I', n.nspname, c.re
     root.oid IN (
         SELECT coalesce(pg_partition_root(partrelid), 0) FROM pg_partitioned_table JOIN pg_opclass o ON o.oid = ANY (partclass)
         WHERE partstrat = 'h' AND opcintype = ANY ('{anyenum, anyarray, anyrange, record}'::regtype[])) AS is_routed_by_oid,
-    c.oid IN (
-        SELECT coalesce(adrelid, conrelid, objid)
-        FROM pg_depend JOIN pg_proc p ON (p.tableoid, p.oid) = (refclassid, refobjid)
-        JOIN pg_language l ON l.oid = prolang
-        LEFT JOIN (pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum))
-            ON (d.tableoid, d.oid) = (classid, objid)
-        LEFT JOIN pg_constraint k ON (k.tableoid, k.oid) = (classid, objid)
-        -- In Postgres 14, a generated column itself depends on its functions.
-        WHERE lanpltrusted AND (attgenerated <> '' OR contype = 'c' OR objsubid > 0)) AS may_look_up
+    c.oid IN (SELECT relation FROM lookups) AS may_look_up,
+    ARRAY(
+        SELECT format('"%s"', replace(attname, '"', '""')) FROM pg_attribute
+        WHERE attrelid = c.oid AND attgenerated = 's' AND (attrelid, attnum) IN (TABLE lookups)) AS computed
 FROM pg_class c
 JOIN pg_namespace n ON n.oid = c.relnamespace
 JOIN LATERAL (

@@ -87,6 +87,13 @@ FROM database, concat(CASE WHEN passes_on THEN datdba::regrole::text ELSE 'app' 
 UNION
 SELECT 6, 'memberships_of_app', 'the limits of role app', concat(
     format('REVOKE %s FROM app;', string_agg(quote_ident(rolname), ', ')),
-    (SELECT string_agg(sql, ';') FROM grants WHERE member IN (TABLE app) AND roleid IN (SELECT oid FROM roles)))
+    (SELECT string_agg(sql || ';', '') FROM grants WHERE member IN (TABLE app) AND roleid IN (SELECT oid FROM roles)),
+    -- From 16 on, each membership says whether it is inherited, and `app` cannot alter itself.
+    (SELECT format('DO %L;', format(
+        'BEGIN IF pg_catalog.current_setting(''server_version_num'')::int < 160000 THEN ALTER ROLE app NOINHERIT; ELSE %s END IF; END',
+        (SELECT string_agg(format('IF pg_catalog.pg_has_role(%L, ''usage'') THEN EXECUTE %L; END IF;',
+            pg_get_userbyid(roleid), sql || ' WITH INHERIT false'), '') FROM grants WHERE member = r.oid)))
+    FROM pg_roles r
+    WHERE oid IN (TABLE app) AND NOT rolinherit AND current_setting('server_version_num')::int < 160000))
 FROM roles HAVING count(*) > 0 AND EXISTS (TABLE app)
 ORDER BY turn, what

@@ -9,7 +9,7 @@ use silt_api::{
     Tenant, UndeleteBranch, UrlQuery,
 };
 use silt_base::{Context, Error, PostgresVersion, Result, TenantId};
-use silt_logical::{Masking, MaskingKey, Plan, Rules, Server, Snapshot, Target};
+use silt_logical::{Masking, MaskingKey, Omission, Plan, Rules, Server, Snapshot, Target};
 
 use super::staging::on_empty_branch;
 use crate::interruption::StopRequests;
@@ -115,8 +115,23 @@ impl Options {
     ) -> Result<()> {
         let mut rehearse = async |_: &str, target: &Target| plan.rehearse(target).await;
         while !on_empty_branch(client, tenant, stop, &mut rehearse).await? {}
+        self.accept(plan.omissions())?;
+        let load = on_empty_branch(client, tenant, stop, async |branch, target| {
+            let mut progress = Progress::new("Copying");
+            let report = |done, total| progress.report(done, total);
+            self.accept(&plan.load(target, self.sessions.unwrap_or(SESSIONS), report).await?)?;
+            // Only a clean stop saves the rows of unlogged tables.
+            client.stop_compute(tenant, branch, StopCompute::default()).await?;
+            let wanted = ReplaceBranch { with: branch.into(), masked: self.masking.is_some() };
+            replace_main(client, tenant, &wanted, if_first_of).await
+        });
+        load.await
+    }
+
+    /// Names each, and fails if one is essential, unless a part of the source will do.
+    fn accept(&self, omissions: &[Omission]) -> Result<()> {
         let (fatal, others): (Vec<_>, Vec<_>) =
-            plan.omissions().iter().partition(|it| it.is_essential && !self.partial);
+            omissions.iter().partition(|it| it.is_essential && !self.partial);
         others.iter().for_each(|omission| eprintln!("Leaving out {omission}"));
         if !fatal.is_empty() {
             let list = String::from_iter(fatal.iter().map(|omission| format!("\n  {omission}")));
@@ -125,16 +140,7 @@ impl Options {
                  on without them with --partial:{list}"
             )));
         }
-        let load = on_empty_branch(client, tenant, stop, async |branch, target| {
-            let mut progress = Progress::new("Copying");
-            let report = |done, total| progress.report(done, total);
-            plan.load(target, self.sessions.unwrap_or(SESSIONS), report).await?;
-            // Only a clean stop saves the rows of unlogged tables.
-            client.stop_compute(tenant, branch, StopCompute::default()).await?;
-            let wanted = ReplaceBranch { with: branch.into(), masked: self.masking.is_some() };
-            replace_main(client, tenant, &wanted, if_first_of).await
-        });
-        load.await
+        Ok(())
     }
 }
 

@@ -38,6 +38,27 @@ async fn an_app_with_bypassrls_still_sees_every_row() {
 }
 
 #[tokio::test]
+async fn an_app_with_noinherit_inherits_nothing() {
+    let schema = format!(
+        "create role staff; create role app noinherit in role staff, pg_monitor; {NOTES}; {GUARD};
+        grant select on notes to public; create policy every on notes to staff using (true);
+        create materialized view kept as table notes; alter materialized view kept owner to app;
+        refresh materialized view kept; create materialized view later as table notes"
+    );
+    let (cluster, source) = &tokio::join!(Cluster::start(), Hosted::with(&schema));
+    let versions = [("same", silt_postgres::version_under_test().major()), ("newest", 18)];
+    let rounds = versions.map(async |(tenant, version)| {
+        let from = source.url();
+        cluster.silt(&format!("tenant import {tenant} --from {from} --postgres {version}")).await;
+        let questions = "select count(*) from notes; select count(*) from kept;
+            select pg_has_role('pg_monitor', 'usage'); set role staff; select count(*) from notes";
+        let answers = cluster.connect(&format!("{tenant}/main")).await.rows(questions).await;
+        assert_eq!(answers, ["1", "1", "f", "3"], "{version}");
+    });
+    join_all(rounds).await;
+}
+
+#[tokio::test]
 async fn app_keeps_what_it_had_through_admin() {
     let roles = "create role admin; create role app in role admin";
     let grants = [
@@ -88,11 +109,21 @@ async fn what_would_escape_row_security_through_admin_or_a_superuser_stops_the_c
         "create role admin; create role clerk; create role web in role postgres; {NOTES}; {GUARD};
         alter table notes owner to clerk; create view mine as table notes; alter view mine owner to admin;
         create role jobs bypassrls; create view every as table notes; alter view every owner to jobs;
-        create role staff in role jobs; create view few as table notes; alter view few owner to staff"
+        create role staff in role jobs; create view few as table notes; alter view few owner to staff;
+        create function tally() returns int8 security definer language sql as 'select count(*) from notes';
+        alter function tally owner to admin; grant select on notes to admin"
     );
     let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(&schema));
     let refusal = cluster.try_silt(&source.import("")).await.failure();
-    for what in ["public.notes for role web", "public.notes in public.mine", "in public.few"] {
+    for what in [
+        "public.notes for role web",
+        "public.notes in public.mine",
+        "in public.few",
+        "in public.tally()",
+    ] {
         assert!(refusal.contains(what), "{refusal}");
+    }
+    for named in ["the limits of role web", "the exemption of view public.every"] {
+        assert!(refusal.contains(&format!("Leaving out {named}")), "{refusal}");
     }
 }

@@ -103,6 +103,37 @@ async fn a_constraint_that_is_not_valid_waits_for_the_rows_of_children() {
 }
 
 #[tokio::test]
+async fn a_partitioned_tables_exclusion_constraint_comes_along_on_17() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create old --postgres 17").await;
+    let schema = "create table stays (room int, exclude (room with =)) partition by list (room);
+        create table attic partition of stays for values in (1);
+        create table wing partition of stays default partition by hash (room);
+        create table yard partition of wing for values with (modulus 1, remainder 0);
+        alter index attic_room_excl rename to first; alter index yard_room_excl rename to attic_room_excl;
+        comment on constraint first on attic is 'one'; insert into stays values (1), (2)";
+    let source = cluster.connect("old/main").await;
+    source.execute(schema).await;
+    cluster.silt(&format!("tenant import new --from {}", cluster.url("old/main").await)).await;
+    let copy = cluster.connect("new/main").await;
+    let constraints = "select conname, conrelid::regclass, conparentid > 0, obj_description(oid)
+        from pg_constraint where contype = 'x' order by 1";
+    assert_eq!(copy.rows(constraints).await, source.rows(constraints).await);
+    copy.try_rows("insert into stays values (2)").await.unwrap_err();
+}
+
+#[tokio::test]
+async fn the_comment_and_the_connection_limit_of_the_database_come_along() {
+    let schema =
+        "comment on database postgres is 'it''s ours'; alter database postgres connection limit 40";
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    cluster.silt(&source.import("")).await;
+    let both = "select shobj_description(oid, 'pg_database'), datconnlimit from pg_database
+        where datname = current_database()";
+    assert_eq!(cluster.connect("shop/main").await.value(both).await, "it's ours|40");
+}
+
+#[tokio::test]
 async fn new_keywords_and_an_app_of_another_database_are_no_difference() {
     let schema = r#"create role app; alter role reader bypassrls; create extension hstore;
         create function size(json) returns int return 1;

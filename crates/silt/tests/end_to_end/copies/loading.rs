@@ -78,6 +78,20 @@ async fn generated_columns_and_exclusion_constraints_wait_for_the_tables_that_th
 }
 
 #[tokio::test]
+async fn a_generated_column_that_comes_out_otherwise_stops_the_copy() {
+    let schema = "create table rates as select 2 as rate;
+        create function rate(int) returns int immutable language plpgsql
+            as 'begin return $1 * (table public.rates); end';
+        create table items (id int, gross int generated always as (rate(id)) stored,
+            nought int generated always as (rate(id - id)) stored);
+        insert into items values (1), (2); update rates set rate = 3";
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    let refusal = cluster.try_silt(&source.import("")).await.failure();
+    assert!(refusal.contains("gross") && !refusal.contains("nought"), "{refusal}");
+    cluster.silt(&source.import("--partial")).await;
+}
+
+#[tokio::test]
 async fn a_check_finds_its_owners_schema_and_may_read_the_table_of_another_role() {
     let schema = "create role clerk; create schema authorization clerk;
         create table banned (code text); grant select on banned to clerk;
