@@ -17,7 +17,8 @@ that both ran on 0.2. A file that is saved at a clean stop would be stale after 
 **Cost.** A start reads one more key, in the same round trip. A commit with an origin stores a few bytes more.
 A compute that started before the upgrade was finished still forgets its origins, once.
 
-**Open for imports of files.** An image would have to hold the source's file as this value, and only in a cluster at version 6. That was not tried.
+**Imports of files** forgot it too. An image now has the source's file as this value, if any origin has made progress. Before cluster version 6 a compute of 0.2 could
+ignore the value, so such a source is refused before its upload. A copy over SQL names each origin that it leaves out, since its role cannot read their progress.
 
-**Tests.** `replication_origins_keep_their_progress`, `progress_is_kept_from_the_first_start_after_the_upgrade_is_finished`.
-`an_import_keeps_the_progress_of_replication_origins` is expected to fail.
+**Tests.** `replication_origins_keep_their_progress`, `progress_is_kept_from_the_first_start_after_the_upgrade_is_finished`,
+`an_import_keeps_the_progress_of_replication_origins`.

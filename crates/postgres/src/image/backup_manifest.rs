@@ -9,7 +9,7 @@ use aws_lc_rs::digest::{self, SHA224, SHA256, SHA384, SHA512};
 use serde::Deserialize;
 use silt_base::{Context, Error, Lsn, Result};
 
-use super::contents::directories_read;
+use super::contents::paths_read;
 use super::copy::{BACKUP_LABEL, FileVersion};
 use super::side_by_side;
 
@@ -70,7 +70,7 @@ pub fn check(
     if !manifest.wal.iter().any(|range| range.start.parse().ok() == Some(start)) {
         return Ok(());
     }
-    manifest.files.retain(|entry| directories_read().any(|it| entry.path.starts_with(it)));
+    manifest.files.retain(|entry| paths_read().any(|it| entry.path.starts_with(it)));
     side_by_side(&manifest.files, |Entry { path, size, algorithm, checksum }| {
         let bytes = files.get(path).ok_or_else(|| damage(path, "is missing"))?.bytes;
         if bytes != *size {

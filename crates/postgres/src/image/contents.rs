@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use silt_base::{Error, Key, Lsn, PostgresVersion, Result, planted};
+use silt_base::{Context, Error, Key, Lsn, PostgresVersion, Result, planted};
 
 use super::locks;
 use super::tree::Tree;
@@ -19,7 +19,7 @@ use crate::page::{HEADER_BYTES, PAGE_BYTES, header};
 use crate::slru::{SEGMENT_PAGES, Slru};
 use crate::state::{
     CleanStop, ClockSteps, CommitTime, Counters, Fingerprint, Item, LastRecord, LatestCommit,
-    NextXid,
+    NextXid, Origins,
 };
 use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
 use crate::wal::{PREPARED_BYTES_MAX, PREPARED_TRANSACTIONS_MAX};
@@ -133,6 +133,7 @@ impl<'a> Contents<'a> {
         let boundary = Boundary { last_start, end: position };
         contents.add_item(&LastRecord::new(boundary, Some(Fingerprint::default())));
         contents.add_prepared(next_xid)?;
+        contents.add_origins()?;
         contents.add_databases()?;
         if !contents.saved.is_empty() {
             contents.add_item(&CleanStop { epoch: position, end: position });
@@ -233,6 +234,17 @@ impl<'a> Contents<'a> {
                     key::prepared(xid),
                     self.tree.read(&format!("{}/{name}", path::PREPARED))?,
                 );
+            }
+        }
+        Ok(())
+    }
+
+    fn add_origins(&mut self) -> Result<()> {
+        if self.tree.file_if_present(path::ORIGINS_FILE)?.is_some() {
+            let file = self.tree.read(path::ORIGINS_FILE)?;
+            let origins = Origins::of_file(&file).context(path::ORIGINS_FILE)?;
+            if origins.count() > 0 {
+                self.add_item(&origins);
             }
         }
         Ok(())
@@ -366,9 +378,9 @@ fn is_empty_heap_page(page: &[u8]) -> Result<bool> {
         && pointers.is_some_and(|pointers| pointers.iter().all(|byte| *byte == 0)))
 }
 
-/// Those from which an image takes anything.
-pub fn directories_read() -> impl Iterator<Item = &'static str> {
-    let own = ["base", "global", path::TABLESPACES, path::PREPARED];
+/// The directories and files from which an image takes anything.
+pub fn paths_read() -> impl Iterator<Item = &'static str> {
+    let own = ["base", "global", path::TABLESPACES, path::PREPARED, path::ORIGINS_FILE];
     own.into_iter().chain(Slru::ALL.map(Slru::directory))
 }
 

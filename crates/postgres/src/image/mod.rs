@@ -44,6 +44,7 @@ use self::staging::StagingDirectory;
 use self::tree::Tree;
 use crate::directory::prepare_unlogged_page;
 use crate::page::{PAGE_BYTES, Page};
+use crate::state::{Item, Origins};
 use crate::{Fork, PageId, RelationFile};
 
 /// Owns [`APP_DATABASE`], and may create databases and roles.
@@ -131,6 +132,11 @@ impl DirectoryImage {
     /// Where the log of a timeline that forks from this image begins.
     pub fn position(&self) -> Lsn {
         self.position
+    }
+
+    /// Whether it has the progress of a replication origin, which a compute of 0.2 would lose.
+    pub fn has_origins(&self) -> bool {
+        self.sources.as_slice().iter().any(|(key, _)| *key == Origins::KEY)
     }
 
     /// The length of all values together.

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use silt_base::{Error, ErrorKind, PostgresVersion, Result};
 
-use super::contents::{Values, directories_read};
+use super::contents::{Values, paths_read};
 use super::copy::FileVersion;
 use super::placeholders::{Originals, Placeholders};
 use super::source::Copied;
@@ -20,7 +20,7 @@ use super::{
 };
 
 /// Rises with each change to how a copy is checked or prepared, so that no earlier one is resumed.
-const PREPARATION: u32 = 1;
+const PREPARATION: u32 = 2;
 
 /// A private copy of a source, with Silt's roles and without the source's privileges and secrets.
 #[derive(Clone, Serialize, Deserialize)]
@@ -113,7 +113,7 @@ fn delete_what_is_not_read(tree: &Tree, work_directory: &Path) -> Result<()> {
     let private = Permissions::from_mode(0o700);
     let trash = tempfile::Builder::new().permissions(private).tempdir_in(work_directory)?;
     for name in tree.names(".")? {
-        if !directories_read().any(|path| Path::new(path).starts_with(&name)) {
+        if !paths_read().any(|path| Path::new(path).starts_with(&name)) {
             tree.rename(&name, trash.path().join(&name))?;
         }
     }

@@ -185,7 +185,7 @@ impl StagingDirectory {
         self.root.path()
     }
 
-    fn run_postgres(
+    pub(super) fn run_postgres(
         &self,
         needs_shell: bool,
         prepare: impl FnOnce(&mut Command) -> &mut Command,

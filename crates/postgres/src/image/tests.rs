@@ -7,7 +7,7 @@ use silt_base::planted;
 use super::*;
 use crate::directory::LOADED_DIRECTORIES_MAX;
 use crate::key::Database;
-use crate::state::{Counters, Item};
+use crate::state::Counters;
 use crate::version_under_test;
 use crate::wal::PREPARED_BYTES_MAX;
 
@@ -103,7 +103,25 @@ fn a_sources_postgres_cannot_reach_the_files_of_its_user() {
     for attack in &attacks {
         assert_eq!(cluster.execute("postgres", attack).is_err(), has_landlock, "{attack}");
     }
+    // Only the recovery of a standby may start a process.
+    let by_child = |cluster: &StagingDirectory, program: &str| {
+        let script = cluster.root().join("script");
+        fs::write(&script, format!("COPY (SELECT WHERE false) TO PROGRAM '{program}'\n")).unwrap();
+        cluster.run_postgres(true, |postgres| {
+            postgres.args(["--single", "-D"]).arg(cluster.data()).arg("postgres");
+            postgres.stdin(File::open(&script).unwrap())
+        })
+    };
+    by_child(&cluster, "cat inside > copied").unwrap();
+    let programs = [
+        format!("cat {}", token.display()),
+        format!("cat inside > {}/copied", outside.path().display()),
+    ];
+    for program in &programs {
+        assert_eq!(by_child(&cluster, program).is_err(), has_landlock, "{program}");
+    }
     let trusted = cluster.trusted();
+    programs.iter().for_each(|program| drop(by_child(&trusted, program).unwrap()));
     attacks.iter().for_each(|attack| drop(trusted.execute("postgres", attack).unwrap()));
 }
 

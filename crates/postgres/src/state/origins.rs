@@ -3,17 +3,18 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use silt_base::checksum;
+use silt_base::{Error, Result, checksum};
 
 /// Bounds what one commit makes ingest write. Postgres tracks ten, unless its host allows more.
 const ORIGINS_MAX: usize = 1024;
 /// `InvalidRepOriginId` and `DoNotReplicateId`.
 const UNTRACKED: [u16; 2] = [0, u16::MAX];
+const REPLICATION_STATE_MAGIC: u32 = 0x1257_DADE;
 
 /// The remote LSN of each, by its id.
 ///
 /// Invariant: it is what the writer's Postgres has in memory, which logs the drop of no other origin.
-/// So it is absent until the first checkpoint of a compute that is given it.
+/// So it is absent until the first checkpoint of a compute that is given it, unless an import brings it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origins(BTreeMap<u16, u64>);
 
@@ -47,12 +48,36 @@ impl Origins {
 
     /// `replorigin_checkpoint`: a magic number, each `ReplicationStateOnDisk`, and a checksum.
     pub fn file(&self) -> Vec<u8> {
-        const REPLICATION_STATE_MAGIC: u32 = 0x1257_DADE;
         let mut file = Vec::from(REPLICATION_STATE_MAGIC.to_le_bytes());
         for (&origin, &remote_lsn) in &self.0 {
             file.extend([origin.into(), remote_lsn].map(u64::to_le_bytes).as_flattened());
         }
         file.extend(checksum(&file).to_le_bytes());
         file
+    }
+
+    /// Those in Postgres's own [`Self::file`] that have made any progress.
+    pub fn of_file(file: &[u8]) -> Result<Self> {
+        let states = || {
+            let (body, sum) = file.split_last_chunk()?;
+            let states = body.strip_prefix(&REPLICATION_STATE_MAGIC.to_le_bytes())?;
+            let (states, rest) = states.as_chunks::<16>();
+            (rest.is_empty() && checksum(body).to_le_bytes() == *sum).then_some(states)
+        };
+        let mut origins = Self::default();
+        for state in states().ok_or_else(|| Error::invalid("it is damaged"))? {
+            let state = u128::from_le_bytes(*state);
+            let (origin, remote_lsn) = (state as u16, (state >> 64) as u64);
+            if remote_lsn == 0 {
+                continue;
+            }
+            if origins.count() == ORIGINS_MAX {
+                return Err(Error::invalid(format_args!(
+                    "over {ORIGINS_MAX} replication origins have made progress: drop some"
+                )));
+            }
+            origins.apply(origin, Progress::Set(remote_lsn));
+        }
+        Ok(origins)
     }
 }

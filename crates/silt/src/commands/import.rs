@@ -25,9 +25,10 @@ Examples:
   silt tenant import shop --from postgresql://reader@db.internal/shop --masking masking.toml
 
 The source is only read. Of a directory, or a server that allows a replication connection, the files
-are copied: all databases and roles, with unlogged tables empty. Of any other server, one database
-is copied over SQL, by a role that need only read. Event triggers, grants on restricted functions,
-and passwords are left behind. If an upload of files breaks off, the same command resumes it.")]
+are copied: all databases and roles, but the rows of unlogged tables only from a directory that was
+stopped cleanly. Of any other server, one database is copied over SQL, by a role that need only
+read. Event triggers, grants on restricted functions, and passwords are left behind. If an upload
+of files breaks off, the same command resumes it.")]
 pub struct Import {
     /// The new tenant
     name: String,

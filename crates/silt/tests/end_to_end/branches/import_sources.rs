@@ -273,9 +273,7 @@ async fn a_column_whose_locale_is_missing_is_refused() {
     cluster.silt(&import(&source)).await;
 }
 
-/// An open bug: see the README's known issues.
 #[tokio::test]
-#[should_panic(expected = "its progress")]
 async fn an_import_keeps_the_progress_of_replication_origins() {
     let (cluster, (mut source, session)) = tokio::join!(Cluster::start(), primary(16));
     session.execute("SELECT pg_replication_origin_create('feed')").await;
@@ -285,4 +283,12 @@ async fn an_import_keeps_the_progress_of_replication_origins() {
     let admin = cluster.connect("shop/main --admin").await;
     let progress = admin.rows("SELECT remote_lsn FROM pg_replication_origin_status").await;
     assert_eq!(progress, ["1/5"], "its progress");
+
+    // The new one has the same id.
+    let anew =
+        "SELECT pg_replication_origin_drop('feed'); SELECT pg_replication_origin_create('new')";
+    admin.execute(anew).await;
+    cluster.silt("compute stop shop/main").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    assert_eq!(admin.value("SELECT pg_replication_origin_progress('new', false)").await, "");
 }

@@ -4,6 +4,6 @@ mod asynchronous_commits;
 mod forks;
 mod import_answers;
 mod import_export;
-mod import_sources;
+pub mod import_sources;
 mod resumed_imports;
 pub mod transfer_faults;
