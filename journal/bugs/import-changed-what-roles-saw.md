@@ -8,9 +8,7 @@
 | A second superuser's view had 1 row of 3 | It passed to `app`, which cannot join the table's owner if that is its member | It passes to `silt_definer` |
 | From 16 on, `REVOKE` left a member in its role | The grant was the first superuser's | It passes to `silt_role_admin` |
 
-**Cost.** Text that spells `admin`, as in a policy, no longer means that role.
-
-**Left open.** What a second superuser owns changes its owner, so `current_user` and `$user` change in its `SECURITY DEFINER` functions.
-Each such role would need an heir of its name, as the first has; that was not built.
+**Left open.** Text that spells `admin`, as in a policy, no longer means that role. The role cannot keep its name, under which hosts and `silt url --admin` log in.
+Nor can the text follow it: in `owner = current_user` the name is in the rows, and no catalog tells that `'admin'` from a user's rank. So no fix was built.
 
 **Tests.** `an_ordinary_admin_keeps_its_members_and_its_row_security`, `a_second_superusers_view_has_all_rows_of_a_member_of_app`, `app_can_revoke_a_membership_that_a_superuser_granted`.

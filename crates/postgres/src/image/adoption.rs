@@ -19,6 +19,8 @@ use crate::directory::path::PREPARED;
 
 const ADOPT_CLUSTER: &str = include_str!("sql/adopt_cluster.sql");
 const RENAME_ADMIN: &str = include_str!("sql/rename_admin.sql");
+const NAMED_DEFINERS: &str = include_str!("sql/named_definers.sql");
+const ADD_NAMESAKES: &str = include_str!("sql/add_namesakes.sql");
 const ADOPT_MEMBERSHIPS: &str = include_str!("sql/adopt_memberships.sql");
 const TRY_COLLATIONS: &str = include_str!("sql/try_collations.sql");
 const ADVANCE_SEQUENCES: &str = include_str!("sql/advance_sequences.sql");
@@ -34,6 +36,9 @@ const FIRST_SUPERUSER: &str = "SELECT rolname FROM pg_authid WHERE oid = 10";
 const APP: &str = "SELECT rolsuper FROM pg_authid WHERE rolname = 'app'";
 /// A connection limit of -2 marks a database that is half dropped.
 const DATABASES: &str = "SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
+const DATABASES_OF_SUPERUSERS: &str = "SELECT DISTINCT datname FROM pg_shdepend
+    JOIN pg_database d ON d.oid = dbid JOIN pg_authid r ON r.oid = refobjid
+    WHERE rolsuper AND classid = 'pg_proc'::regclass AND datconnlimit <> -2";
 const TABLE_COUNT: &str = "SELECT count(*) FROM pg_class WHERE oid >= 16384 AND relkind = 'r'";
 const MISSING_FILES: &str = "SELECT pg_relation_filepath(oid) FROM pg_class
     WHERE relpersistence = 'p' AND pg_relation_filepath(oid) IS NOT NULL
@@ -71,6 +76,7 @@ pub fn adopt(
         is_harmful: false,
     }));
     let origin = Origin {
+        namesakes: add_namesakes(staging, &mut removed)?,
         first_superuser: staging.query(TEMPLATE_DATABASE, FIRST_SUPERUSER)?.concat(),
         was_app_superuser: staging.query(TEMPLATE_DATABASE, APP)?.pop().map(|it| it == "true"),
     };
@@ -97,6 +103,30 @@ pub fn adopt(
     let orphans = drop_orphaned_strays(staging)?;
     drop_dead_secrets(staging)?;
     Ok((counted, removed.into_iter().map(|change| change.line).chain(orphans).collect()))
+}
+
+/// Returns the OIDs of the ordinary roles that take over the names of later superusers.
+fn add_namesakes(staging: &StagingDirectory, changes: &mut Vec<Change>) -> Result<Vec<String>> {
+    let (first, mut definers) = (TEMPLATE_DATABASE.as_bytes(), Vec::new());
+    for database in staging.rows(first, "", DATABASES_OF_SUPERUSERS)? {
+        definers.extend(staging.rows(&database, "", NAMED_DEFINERS)?);
+    }
+    if definers.is_empty() {
+        return Ok(Vec::new());
+    }
+    let definers = definers.join(&b',');
+    let definers = String::from_utf8_lossy(&definers);
+    let script = format!("SET silt.definers = '{{{definers}}}';\n\n{ADD_NAMESAKES}");
+    let mut ids = Vec::new();
+    for row in staging.rows(first, &script, "SELECT id || ' ' || id::regrole FROM namesakes")? {
+        let row = String::from_utf8_lossy(&row);
+        let (id, name) = row.split_once(' ').unwrap_or_default();
+        let line =
+            format!("role {name}: it is now ordinary, and the superuser is source_superuser_{id}");
+        changes.push(Change { line, is_harmful: false });
+        ids.push(id.into());
+    }
+    Ok(ids)
 }
 
 /// A base backup can have a stray segment of a table that was dropped meanwhile, or of an index that

@@ -18,15 +18,8 @@ const SANITIZE: &str = include_str!("sql/sanitize.sql");
 const GRANT_OWNERS: &str = include_str!("sql/grant_owners.sql");
 const INHERIT_RULES: &str = include_str!("sql/inherit_rules.sql");
 const JOIN_OWNERS: &str = include_str!("sql/join_owners.sql");
-/// Has a row if joining another role could change what row security lets `app` do.
-const LIMITS_OF_APP: &str = "SELECT relname FROM pg_class c, pg_authid r
-    WHERE rolname = 'app' AND relrowsecurity AND NOT (rolsuper OR rolbypassrls)
-        AND (has_any_column_privilege(r.oid, c.oid, 'select, insert, update')
-            OR has_table_privilege(r.oid, c.oid, 'delete'))
-        AND (NOT pg_has_role(r.oid, relowner, 'usage') OR relforcerowsecurity AND EXISTS (
-            SELECT FROM pg_policy, unnest(polroles) AS other JOIN pg_authid o ON o.oid = other
-            WHERE polrelid = c.oid AND NOT o.rolsuper AND NOT pg_has_role(r.oid, other, 'usage')))
-    LIMIT 1";
+const HEIRS: &str = include_str!("sql/heirs.sql");
+const LIMITS_OF_APP: &str = include_str!("sql/limits_of_app.sql");
 const EXAMINE: &str = include_str!("sql/examine.sql");
 /// This must follow the last statement that gives a catalog a new file.
 pub const REFUSE_INIT_FORKS: &str = include_str!("sql/init_forks.sql");
@@ -89,6 +82,8 @@ pub trait SuperuserAccess {
 /// What a source's roles were, before it got Silt's.
 pub struct Origin {
     pub first_superuser: String,
+    /// The OIDs of the roles that `add_namesakes.sql` has made.
+    pub namesakes: Vec<String>,
     /// `None` if it had no `app`.
     pub was_app_superuser: Option<bool>,
 }
@@ -155,32 +150,38 @@ impl Sanitizer {
     ) -> Result<Vec<Change>> {
         let list = || access.rows(TEMPLATE_DATABASE.as_bytes(), "", DATABASES);
         let (databases, mut changes) = (list()?, Vec::new());
-        let mut is_app_limited = false;
+        let mut limits = Vec::new();
         if origin.is_none_or(|it| it.was_app_superuser == Some(false)) {
             for database in &databases {
-                is_app_limited |= !access.rows(database, "", LIMITS_OF_APP)?.is_empty();
+                limits.extend(access.rows(database, "", LIMITS_OF_APP)?);
             }
         }
         let (app, grant_owners) = match origin.and_then(|it| it.was_app_superuser) {
-            _ if is_app_limited => ("limited", ""),
+            _ if !limits.is_empty() => ("limited", ""),
             Some(true) => ("superuser", GRANT_OWNERS),
             Some(false) => ("ordinary", GRANT_OWNERS),
             None => ("new", GRANT_OWNERS),
         };
-        if is_app_limited && origin.is_some() {
-            let line = "role app: it joins no owner, since row security applies to it".into();
+        if let Some(why) = origin.and(limits.first()) {
+            let line =
+                format!("role app: it joins no owner, since {}", String::from_utf8_lossy(why));
             changes.push(Change { line, is_harmful: false });
         }
         let [inherit, join, grant] =
             origin.map_or([""; 3], |_| [INHERIT_RULES, JOIN_OWNERS, super::FORMER_SUPERUSERS]);
         let first = hex::encode(origin.map_or("", |it| &it.first_superuser));
-        let roles = format!("SET silt.first_superuser = '{first}';\n\nSET silt.app = '{app}';\n");
+        let namesakes = origin.map(|it| it.namesakes.join(",")).unwrap_or_default();
+        let roles = format!(
+            "SET silt.first_superuser = '{first}';\n\nSET silt.app = '{app}';\n
+            SET silt.namesakes = '{{{namesakes}}}';\n"
+        );
         let begin_report = &self.begin_report.clone();
         let sanitize = |genuine: &str| {
             let judge = [begin_report, TRAITS, genuine, VOUCHED];
             // The checkpoint gives each prepared transaction its file.
             let change = [
                 &roles,
+                HEIRS,
                 ADOPT_DATABASE,
                 inherit,
                 SANITIZE,

@@ -1,13 +1,10 @@
--- Passes on what superusers own in one database: the first superuser's to its heir, and the
--- others' to `app`. Functions in untrusted languages stay with superusers, and so do the members of
+-- Passes on what superusers own in one database: to the owner's heir if it has one, and
+-- else to `app`. Functions in untrusted languages stay with superusers, and so do the members of
 -- extensions, except for tables and views: those run code as their owner. Where that
 -- would change what row security shows, an import has `silt_definer` stand in for `app`.
 DO $$
 DECLARE
-    first_heir name :=
-        convert_from(decode(current_setting('silt.first_superuser'), 'hex'), getdatabaseencoding());
-    is_import boolean := first_heir <> '';
-    has_heir boolean := first_heir NOT IN ('', 'admin');
+    is_import boolean := current_setting('silt.first_superuser') <> '';
     other_heir name := CASE
         WHEN NOT is_import OR current_setting('silt.app') = 'superuser' THEN 'app'
         WHEN current_setting('silt.app') = 'limited' THEN 'silt_definer'
@@ -17,12 +14,13 @@ DECLARE
             WHERE relforcerowsecurity
                 OR relrowsecurity AND NOT rolsuper AND rolname <> 'app' AND pg_has_role(r.oid, 'app', 'member')
         ) AND EXISTS (
-            SELECT FROM pg_authid WHERE rolsuper AND NOT (oid = 10 AND has_heir) AND oid IN (
+            SELECT FROM pg_authid WHERE rolsuper AND oid NOT IN (SELECT former FROM heirs) AND oid IN (
                 SELECT relowner FROM pg_class WHERE relhasrules AND oid >= 16384
                 UNION SELECT proowner FROM pg_proc WHERE prosecdef)) THEN 'silt_definer'
         ELSE 'app' END;
     object record;
     given bigint := 0;
+    is_all_harmless boolean := true;
 BEGIN
     FOR object IN
         WITH owned (catalog, id, owner) AS (
@@ -47,7 +45,8 @@ BEGIN
         -- `ALTER AGGREGATE` would want `*` for no arguments.
         SELECT CASE type WHEN 'statistics object' THEN 'statistics' WHEN 'aggregate' THEN 'routine'
                 ELSE type END AS type, identity, id,
-            CASE WHEN owner = 10 AND has_heir THEN first_heir ELSE other_heir END AS heir
+            coalesce((SELECT heirs.name FROM heirs WHERE former = owner), other_heir) AS heir,
+            type = 'view' AND (catalog, id) IN (TABLE vouched) AS is_harmless
         FROM owned, pg_identify_object(catalog, id, 0)
         WHERE owner IN (SELECT oid FROM pg_authid WHERE rolsuper)
             -- Lower numbers are built in. A source may have its data in the database `postgres`.
@@ -77,16 +76,22 @@ BEGIN
                 RAISE 'cannot give away % %: %', object.type, object.identity, SQLERRM;
         END;
         -- The first change is listed in its own transaction, and counted below.
-        INSERT INTO removed SELECT '' WHERE given = 0;
+        INSERT INTO removed SELECT '', true WHERE given = 0;
+        IF is_all_harmless AND NOT object.is_harmless THEN
+            UPDATE removed SET is_harmless = false WHERE what = '';
+            is_all_harmless := false;
+        END IF;
         -- One transaction could not lock them all.
         COMMIT;
         given := given + 1;
     END LOOP;
     -- Its views and functions must also reach what `app` makes in a superuser's stead.
-    IF (other_heir, current_setting('silt.app')) = ('silt_definer', 'new') AND to_regrole('silt_definer') IS NOT NULL THEN
-        FOR object IN SELECT unnest(ARRAY['TABLES', 'SEQUENCES', 'SCHEMAS']) AS kind LOOP
-            EXECUTE format('ALTER DEFAULT PRIVILEGES FOR ROLE app GRANT ALL ON %s TO silt_definer', object.kind);
-        END LOOP;
-    END IF;
+    FOR object IN
+        SELECT kind, rolname FROM pg_authid, unnest(ARRAY['TABLES', 'SEQUENCES', 'SCHEMAS']) AS kind
+        WHERE (rolname, other_heir, current_setting('silt.app')) = ('silt_definer', 'silt_definer', 'new')
+            OR oid IN (SELECT id FROM heirs JOIN pg_proc ON proowner = id WHERE former <> 10 AND prosecdef)
+    LOOP
+        EXECUTE format('ALTER DEFAULT PRIVILEGES FOR ROLE app GRANT ALL ON %s TO %I', object.kind, object.rolname);
+    END LOOP;
     UPDATE removed SET what = format('the owner of %s objects of superusers', given) WHERE what = '';
 END $$;

@@ -1,34 +1,30 @@
--- The default privileges of the first superuser go with its name, to its heir. Its policies do not,
+-- The default privileges of a superuser go with its name, to its heir. Its policies do not,
 -- since `app` would inherit them.
 DO $$
 DECLARE
-    heir oid := (SELECT oid FROM pg_authid WHERE NOT rolsuper
-        AND textsend(rolname::text) = decode(current_setting('silt.first_superuser'), 'hex'));
-    former name;
+    exempt name;
     defaults record;
     item record;
 BEGIN
     -- Row security never applied to these, nor to their views and functions.
-    FOR former IN
+    FOR exempt IN
         SELECT rolname FROM pg_authid
-        WHERE (oid = heir OR rolname = 'app' AND current_setting('silt.app') = 'superuser')
+        WHERE (oid IN (SELECT id FROM heirs) OR rolname = 'app' AND current_setting('silt.app') = 'superuser')
             AND EXISTS (SELECT FROM pg_class WHERE relrowsecurity)
     LOOP
-        EXECUTE format('ALTER ROLE %I BYPASSRLS', former);
+        EXECUTE format('ALTER ROLE %I BYPASSRLS', exempt);
     END LOOP;
-    IF heir IS NULL THEN RETURN; END IF;
     FOR defaults IN
         SELECT format('ALTER DEFAULT PRIVILEGES FOR ROLE %s%s', role::regrole,
                 ' IN SCHEMA ' || nullif(defaclnamespace, 0)::regnamespace) AS command,
-            kind, role, old, new
-        FROM pg_default_acl
+            kind, former, role, old, new
+        FROM pg_default_acl JOIN heirs ON former = defaclrole
         JOIN (VALUES ('r', 'r', 'TABLES'), ('S', 's', 'SEQUENCES'), ('f', 'f', 'FUNCTIONS'), ('T', 'T', 'TYPES'),
             ('n', 'n', 'SCHEMAS'), ('L', 'L', 'LARGE OBJECTS')) AS kinds (stored, letter, kind)
             ON stored = defaclobjtype::text,
         -- Those of a schema add to the others, and so begin empty.
-        LATERAL (SELECT CASE WHEN defaclnamespace = 0 THEN acldefault(letter::"char", 10) END) AS built (plain),
-        LATERAL (VALUES (heir, plain, defaclacl), (10, defaclacl, plain)) AS changes (role, old, new)
-        WHERE defaclrole = 10
+        LATERAL (SELECT CASE WHEN defaclnamespace = 0 THEN acldefault(letter::"char", former) END) AS built (plain),
+        LATERAL (VALUES (id, plain, defaclacl), (former, defaclacl, plain)) AS changes (role, old, new)
     LOOP
         FOR item IN
             SELECT 1 AS turn, '%s REVOKE %s ON %s FROM %s' AS form, * FROM aclexplode(CASE WHEN cardinality(defaults.old) > 0 THEN defaults.old END)
@@ -36,7 +32,7 @@ BEGIN
             FROM aclexplode(CASE WHEN cardinality(defaults.new) > 0 THEN defaults.new END) ORDER BY turn
         LOOP
             EXECUTE format(item.form, defaults.command, item.privilege_type, defaults.kind, CASE item.grantee
-                WHEN 0 THEN 'PUBLIC' WHEN 10 THEN defaults.role::regrole::text ELSE item.grantee::regrole::text END);
+                WHEN 0 THEN 'PUBLIC' WHEN defaults.former THEN defaults.role::regrole::text ELSE item.grantee::regrole::text END);
         END LOOP;
     END LOOP;
 END $$;

@@ -2,10 +2,9 @@
 -- `former_superusers.sql`. `app` is their member, so they can join neither it nor its members.
 DO $$
 DECLARE
-    heirs name[] := ARRAY(SELECT rolname FROM pg_authid
-        WHERE NOT rolsuper AND rolname <> 'app' AND (rolname = 'silt_definer'
-            OR textsend(rolname::text) = decode(current_setting('silt.first_superuser'), 'hex'))
-        ORDER BY rolname <> 'silt_definer');
+    heirs name[] := ARRAY(SELECT rolname FROM pg_authid LEFT JOIN pg_temp.heirs ON id = oid
+        WHERE NOT rolsuper AND rolname <> 'app' AND (rolname = 'silt_definer' OR id IS NOT NULL)
+        ORDER BY former DESC NULLS FIRST);
     heir name;
     owner name;
     space name;

@@ -5,6 +5,7 @@ DO $$
 BEGIN
     IF to_regrole('admin') IS NULL THEN CREATE ROLE admin; END IF;
     IF to_regrole('app') IS NULL THEN CREATE ROLE app; END IF;
+    IF (SELECT rolsuper FROM pg_authid WHERE rolname = 'app') THEN ALTER ROLE app INHERIT; END IF;
     IF current_setting('server_version_num')::int < 160000 THEN RETURN; END IF;
     IF to_regrole('silt_role_admin') IS NULL THEN CREATE ROLE silt_role_admin; END IF;
     ALTER ROLE silt_role_admin NOSUPERUSER NOLOGIN;
@@ -12,7 +13,7 @@ END $$;
 
 ALTER ROLE admin SUPERUSER LOGIN CONNECTION LIMIT -1 VALID UNTIL 'infinity';
 
-ALTER ROLE app NOSUPERUSER NOREPLICATION INHERIT LOGIN CREATEDB CREATEROLE
+ALTER ROLE app NOSUPERUSER NOREPLICATION LOGIN CREATEDB CREATEROLE
     CONNECTION LIMIT -1 VALID UNTIL 'infinity';
 
 -- In PostgreSQL 15, CREATEROLE may grant any role that is not a superuser, even these four:

@@ -56,5 +56,11 @@ FROM pg_language WHERE lanpltrusted
 UNION ALL SELECT tableoid, oid, concat_ws(' ', 'wrapper', (
     SELECT string_agg(trait, ' ' ORDER BY trait) FROM functions WHERE id IN (fdwhandler, fdwvalidator)))
 FROM pg_foreign_data_wrapper
+-- These views read no table, so they use none of their owner's rights.
+UNION ALL SELECT c.tableoid, c.oid, 'view ' || md5(string_agg(
+    replace(pg_get_ruledef(r.oid), ' ' || relnamespace::regnamespace::text || '.', ' '), ' '))
+FROM pg_class AS c JOIN pg_rewrite AS r ON ev_class = c.oid
+WHERE relname IN ('pg_stat_statements', 'pg_stat_statements_info', 'pg_buffercache', 'pg_buffercache_numa')
+GROUP BY c.tableoid, c.oid
 UNION ALL SELECT tableoid, oid, 'rule ' || md5(pg_get_ruledef(oid))
 FROM pg_rewrite WHERE ev_class < 16384;

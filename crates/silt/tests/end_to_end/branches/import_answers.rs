@@ -221,6 +221,45 @@ async fn a_second_superusers_view_has_all_rows_of_a_member_of_app() {
 }
 
 #[tokio::test]
+async fn an_app_with_noinherit_inherits_nothing() {
+    let schema = format!(
+        "{GUARDED}; CREATE ROLE shop; CREATE ROLE app NOINHERIT IN ROLE shop; ALTER TABLE notes OWNER TO shop"
+    );
+    let count = "SELECT count(*) FROM notes";
+    let answers = [(count, "0"), (&format!("SET ROLE shop; {count}"), "3"), ("TABLE shown", "3")];
+    assert_answers_of_app("postgres", &schema, &answers).await;
+}
+
+#[tokio::test]
+async fn a_member_of_app_stays_under_row_security() {
+    let schema = format!(
+        "{GUARDED}; CREATE ROLE app; CREATE ROLE web IN ROLE app; ALTER VIEW shown OWNER TO web;
+        REVOKE ALL ON notes FROM PUBLIC; GRANT SELECT ON notes TO web"
+    );
+    assert_answers_of_app("postgres", &schema, &[("TABLE shown", "0")]).await;
+}
+
+#[tokio::test]
+async fn a_second_superusers_function_runs_under_its_name() {
+    let schema = format!(
+        "{GUARDED}; ALTER TABLE notes FORCE ROW LEVEL SECURITY; CREATE TABLE places AS SELECT 'public';
+        CREATE ROLE web; CREATE ROLE dba SUPERUSER; SET ROLE dba; CREATE EXTENSION hstore;
+        CREATE SCHEMA dba; CREATE TABLE dba.places AS SELECT 'own';
+        ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO web;
+        CREATE FUNCTION public.ask(query text, OUT answer text) SECURITY DEFINER LANGUAGE plpgsql
+            AS 'BEGIN EXECUTE query INTO answer; END'"
+    );
+    let answers = [
+        ("SELECT ask('TABLE places'), ask('SELECT current_user')", "own|dba"),
+        ("SELECT ask('SELECT count(*) FROM notes')", "3"),
+        ("CREATE TABLE later AS SELECT 2; SELECT ask('TABLE later')", "2"),
+        ("SELECT rolsuper FROM pg_roles WHERE rolname = 'dba'", "f"),
+        ("SET ROLE dba; CREATE TABLE t (); SELECT has_table_privilege('web', 't', 'select')", "t"),
+    ];
+    assert_answers_of_app("postgres", &schema, &answers).await;
+}
+
+#[tokio::test]
 async fn app_can_revoke_a_membership_that_a_superuser_granted() {
     let (cluster, directory) = (Cluster::start().await, Stock::new().unwrap());
     cluster.silt("tenant create source --postgres 17").await;

@@ -226,6 +226,20 @@ async fn a_tenant_that_already_has_them_is_sanitized_in_place() {
 }
 
 #[tokio::test]
+async fn sanitizing_has_app_join_an_owner_only_for_a_superusers_view_and_says_so() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    let table = "CREATE ROLE hr; CREATE TABLE wages AS SELECT 7; ALTER TABLE wages OWNER TO hr";
+    cluster.connect("shop/main --admin").await.execute(table).await;
+    cluster.silt("tenant sanitize shop").await;
+    cluster.connect("shop/main").await.try_rows("TABLE wages").await.expect_err("app has joined");
+
+    cluster.connect("shop/main --admin").await.execute("CREATE VIEW shown AS TABLE wages").await;
+    assert!(cluster.silt("tenant sanitize shop").await.contains("GRANT hr TO app"));
+    assert_eq!(cluster.connect("shop/main").await.number("TABLE shown").await, 7);
+}
+
+#[tokio::test]
 async fn an_import_reads_nothing_outside_its_source() {
     let (cluster, (mut source, _)) = tokio::join!(Cluster::start(), stock());
     source.stop().unwrap();

@@ -149,6 +149,22 @@ async fn sanitizing_a_sound_tenant_closes_none_of_its_past() {
     cluster.connect("shop/other").await;
 }
 
+#[tokio::test]
+async fn nor_do_the_views_of_statistics_close_it_unless_they_were_altered() {
+    let cluster = Cluster::start().await;
+    let extensions = "CREATE TABLE t (); CREATE EXTENSION pg_stat_statements;
+        CREATE SCHEMA tools; CREATE EXTENSION pg_buffercache SCHEMA tools";
+    cluster.create_tenant("shop").await.execute(extensions).await;
+    let before = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+    lasting_fork(&cluster, "altered").await;
+    let rule = "CREATE RULE way AS ON DELETE TO pg_stat_statements DO INSTEAD DELETE FROM t";
+    cluster.connect("shop/altered --admin").await.execute(rule).await;
+    let altered = format!("shop/altered --at {}", cluster.lsn("shop/altered").await);
+    cluster.silt("tenant sanitize shop").await;
+    cluster.connect(&before).await.execute("TABLE t").await;
+    assert_refused(&cluster, &altered).await;
+}
+
 /// The tenant passed for sanitized, so the rows of its former timelines say that they are.
 #[tokio::test]
 async fn a_later_run_closes_the_past_from_before_a_restore_too() {

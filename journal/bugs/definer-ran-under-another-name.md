@@ -1,0 +1,19 @@
+# A second superuser's function ran under another name
+
+**Found by** a model's outside test of copies and imports.
+
+**Showed.** After an import of files, a `SECURITY DEFINER` function of the superuser `dba` read `public.settings` for `dba.settings`.
+
+**Cause.** It passed to `app`, which `$user` and `current_user` then meant.
+
+**Fix.** Such a superuser gives its name to an ordinary heir, as the first one does. That happens only if the name can matter: a schema has its name or `app`'s
+and the function has no path without `$user`, or some function, view, default, check or trigger of that database asks for `current_user`.
+
+**Other ways.** A fixed `search_path` would ignore the caller's, and leave `current_user` wrong. Demoting the role would leave its extensions with an ordinary owner.
+An heir for every superuser would take from their functions what only `app` may do.
+
+**Cost.** Every import starts its Postgres once more, and once for each database in which a later superuser has a function. An heir's function cannot alter `app`'s tables.
+
+**Left open.** `admin` can have no heir, since its name stays a superuser's. `silt tenant sanitize` renames no role, since clients log in under those names.
+
+**Test.** `a_second_superusers_function_runs_under_its_name`.
