@@ -29,3 +29,6 @@ They must return before they are replaced or removed, within the history window,
 The cost is a branch that somebody has to delete. Test: `commits_on_acceptors_that_return_after_a_rescue_get_a_branch_of_their_own`.
 
 **After a vouch they are not.** The timeline goes on at the same LSNs, so B would have to save its WAL before it adopts the new history. That was not built.
+
+It could not tell when to. A commit is acknowledged before any acceptor hears that it is saved. If B stopped in between, its disk is that of a third history, in which only B took the WAL, nothing was acknowledged, and the vouch is true.
+So no rule keeps just the acknowledged commits. It would have to keep every tail that an election cuts after a vouch, and the branch would lack the commit all the same.

@@ -52,14 +52,29 @@ The [fault model](../../docs/fault-model.md#the-operators-duty) still forbids re
 
 Confirmations of the term do not wait for the comparison either, so until it ends a writer that has appended more than it forgot can answer a read.
 
-None of these was built:
+## A checksum in each append
+
+It was built in the consensus crate, and left out ([patch](../resumed-writer-checksum.patch)). Each append carries a running checksum of its writer's earlier WAL.
+An acceptor keeps that of its own end in memory, takes no append that contradicts it, and returns it. The writer stops if it is not its own.
+Nothing is stored: a restart forgets the sum, but also breaks the connection.
+
+| Run | Result |
+|---|---|
+| The first row above | mended |
+| The second row | still "committed log was overwritten" |
+| The third row | still "an election could lose a commit" |
+| All other transcripts, and the simulations at 10,000 seeds | pass, so no ordinary writer was stopped |
+
+The first row needs connections that have carried the forgotten WAL and still work, which TCP all but rules out. The two that a real restore can produce stay.
+For that, requests and replies would need a second protocol version beside 0.2's, and every host and acceptor one more pass over all WAL. The wire and the server were not adapted.
+
+**No content of an append mends those two.** There the acceptors that take the new WAL have heard nothing since the snapshot. They and the writer are in just the state of a run
+with no restore, in which they must take it. In the third row they are a majority, so the commit is acknowledged. What could still help comes before the append, or after it. None of it was built:
 
 | Option | Would close | Costs |
 |---|---|---|
 | A new term whenever most connections are new | the third row | an election after such an outage; a fence that names the old term would miss the writer |
 | Reserve each run on a majority before sending it | all | a second round with a flush in every commit, and a new record |
-| A running checksum of the WAL | all | new forms of appends, statuses, skips and announcements, of the journal and of the index, so a protocol and a cluster version |
+| Stored sums for every run's end, which elections and heads compare | both rows, if all three members return | new forms of the journal and the index, so a cluster version; a request that cuts WAL within a term; a further round for a fork of a busy branch |
 
-The checksum is the one left to try. One sum for each log's end is not enough: in the second case the laggard's log is the shorter, so its peer needs the sum at any run's end.
-And two members that differ cannot tell which of them the third agreed with, so they must wait for it.
-Elections and heads would compare sums too, at a further round for a fork of a busy branch, and the odd member needs a new request that cuts WAL within a term.
+With the last, two members that differ cannot tell which of them the third agreed with. So they must wait for it, and the loss of that one disk leaves no way to choose.
