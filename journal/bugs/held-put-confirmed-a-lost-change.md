@@ -29,7 +29,17 @@ Earlier releases shorten that list, so this holds from cluster version 5 on.
 
 **Cost.** One more put and one more deletion within each commit to the catalog. The raise guesses the rows, so it waits no longer unless it covers over 100 commits.
 
-**Left.** A request that only *read* another controller's change, as a repeat does, has no trace. Its raise would have to compare the rows that it read, which later changes may rightly have replaced; that was not built.
+**Test.** `a_restore_between_a_change_and_its_raise_confirms_nothing`.
+
+## A pause after a repeat
+
+**Problem.** A repeat only *read* the receipt of another controller's change. So it had no trace, and reported success on a catalog that lacked the change.
+
+**Fix.** A transaction that finds its request's receipt commits a trace, with all that it read unchanged. It does not rewrite the receipt, so copies of a request do not conflict.
+
+**Cost.** A commit to the catalog for each such transaction of a repeat.
+
+**Left.** A read, or a refusal such as "already exists", can still tell of another controller's change that a restore undoes during the pause. A trace would cost each of them a commit; that was not built.
 A pause through 16 starts of other controllers goes unseen too.
 
-**Tests.** `a_restore_between_a_change_and_its_raise_confirms_nothing`. `a_restore_between_a_repeat_and_its_raise_confirms_nothing` is expected to fail.
+**Tests.** `a_restore_between_a_repeat_and_its_raise_confirms_nothing`. `a_restore_between_a_refusal_and_its_raise_confirms_nothing` is expected to fail.

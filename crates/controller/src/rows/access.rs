@@ -255,7 +255,8 @@ impl Receipt {
             None if request.arrived.is_some_and(|arrived| arrived.elapsed() > HELD_UP_MAX) => {
                 Err(Error::unavailable("the request was held up for too long"))
             }
-            receipt => Ok(receipt),
+            // Another controller may have made the change, and confirmed nothing yet.
+            receipt => Ok(receipt.inspect(|_| transaction.leave_trace())),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
@@ -221,7 +221,7 @@ impl Rows {
     /// Whether what the transaction has decided stands.
     async fn finish(&self, transaction: &Transaction, reads: Reads) -> Result<bool> {
         match reads {
-            _ if transaction.inner.has_writes() => self.commit(transaction).await,
+            _ if transaction.needs_commit() => self.commit(transaction).await,
             Reads::Unconfirmed if !self.is_guessing => Ok(true),
             _ => transaction.inner.is_confirmed().await,
         }
@@ -233,7 +233,7 @@ impl Rows {
             self.record_clock().await?;
         }
         let began = Instant::now();
-        let is_traced = self.is_guarded && transaction.inner.has_writes();
+        let is_traced = self.is_guarded && transaction.needs_commit();
         let traced = is_traced.then(|| self.traces().add_to(transaction));
         if let Some((trace, _)) = &traced {
             // So the raise need not wait to read it.
@@ -266,11 +266,22 @@ pub struct Transaction {
     inner: Arc<silt_catalog::Transaction>,
     marks: Arc<Mutex<Vec<Unconfirmed>>>,
     required: Arc<Mutex<Vec<String>>>,
+    leaves_trace: Arc<AtomicBool>,
 }
 
 impl Transaction {
     fn new(inner: silt_catalog::Transaction) -> Self {
-        Self { inner: Arc::new(inner), marks: Arc::default(), required: Arc::default() }
+        let (marks, required, leaves_trace) = Default::default();
+        Self { inner: Arc::new(inner), marks, required, leaves_trace }
+    }
+
+    /// Commits even with nothing to write, so that the next raise fails on a catalog from before its reads.
+    pub(super) fn leave_trace(&self) {
+        self.leaves_trace.store(true, Ordering::SeqCst);
+    }
+
+    fn needs_commit(&self) -> bool {
+        self.inner.has_writes() || self.leaves_trace.load(Ordering::SeqCst)
     }
 
     pub async fn get<R: Row>(&self, key: &Key<R>) -> Result<Option<R>> {

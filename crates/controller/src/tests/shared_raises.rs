@@ -163,17 +163,25 @@ async fn confirmed_commits_leave_no_rows_behind() {
     assert!(rows_after(1).await <= before);
 }
 
+#[tokio::test]
+async fn a_restore_between_a_repeat_and_its_raise_confirms_nothing() {
+    restore_after_a_second_request(RequestId::new(2), None).await;
+}
+
 /// An open bug: see the known issues in README.md.
 #[tokio::test]
 #[should_panic(expected = "a lost change is confirmed")]
-async fn a_restore_between_a_repeat_and_its_raise_confirms_nothing() {
+async fn a_restore_between_a_refusal_and_its_raise_confirms_nothing() {
+    restore_after_a_second_request(RequestId::new(3), Some(ErrorKind::Conflict)).await;
+}
+
+async fn restore_after_a_second_request(second: RequestId, refusal: Option<ErrorKind>) {
     let fixture = Fixture::new().await;
     let other = fixture.another_controller();
     other.bootstrap.check_catalog().await.unwrap();
     let (backup, wanted) = (fixture.back_up().await, CreateBranch::fork("new", "main"));
-    for controller in [&fixture.controller, &other] {
-        controller.branches.create(&fixture.tenant, &wanted, RequestId::new(2)).await.unwrap();
-    }
+    fixture.controller.branches.create(&fixture.tenant, &wanted, RequestId::new(2)).await.unwrap();
+    assert_eq!(kind(other.branches.create(&fixture.tenant, &wanted, second).await), refusal);
     fixture.restore(&backup).await;
     other.bootstrap.rollback_guard.confirm().await.expect_err("a lost change is confirmed");
 }
