@@ -35,5 +35,5 @@ But peers have such marks stored, and they expose an old copy of a disk at the u
 
 | Case | Shown by | A fix |
 |---|---|---|
-| A true tail gets a branch of its own | `a_tail_that_cannot_be_checked_gets_a_branch_of_its_own` | **Exists, and was not built.** That branch and the saved timeline both have pages at the end of the saved WAL. If every key that either changed since the tail's start is equal there, the rest of the tail fits, whoever wrote it. But two releases' ingest must then give equal values, and the rescue must ingest before it decides. Meanwhile no commit is gone |
+| A true tail gets a branch of its own | `a_true_tail_that_cannot_be_checked_stays_on_its_branch` | [Built](bugs/true-tail-was-set-aside.md): the rescue replays it, and compares the pages |
 | A fork within the tail must be made again | `a_fork_that_an_earlier_release_made_in_the_tail_is_listed_and_can_be_made_again` | None. Its pin names no author, and [two runs leave the same state](bugs/rescue-strands-forks-in-the-tail.md), in one of which the tail would give the fork wrong pages |

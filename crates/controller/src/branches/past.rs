@@ -108,7 +108,17 @@ impl Branches {
     ) -> Result<(Point, Eras)> {
         let at = at.filter(|_| !planted::is_on("fork-ignores-its-position"));
         let point = self.point(transaction, branch, timeline, at);
-        let (point, eras) = tokio::try_join!(point, Eras::of(transaction, timeline.id))?;
+        let (mut point, eras) = tokio::try_join!(point, Eras::of(transaction, timeline.id))?;
+        // The last commit of an idle source can precede all that its token may see.
+        let oldest = caller.oldest_readable(branch, timeline)?;
+        if let Some(At::Time(time)) = at
+            && point.position < oldest
+            && caller.require_access(branch).is_err()
+            && Box::pin(self.history.was_saved_by(timeline, oldest, time)).await?
+        {
+            point =
+                Box::pin(self.point(transaction, branch, timeline, Some(oldest.into()))).await?;
+        }
         caller.require_right_to_read(branch, timeline, point.position)?;
         let point = point.check_depth()?;
         Box::pin(self.history.secure(&point)).await?;

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
-use silt_base::{Key, KeyRange, Lsn, Result};
+use silt_base::{Key, KeyRange, KeySet, Lsn, Result};
 use silt_page_client::PageClient;
 use silt_postgres::Store;
 
@@ -18,6 +18,10 @@ impl Pages {
     /// Where the tenant's first timeline begins.
     pub fn image_lsn(&self) -> Lsn {
         self.0.lineage().image_lsn()
+    }
+
+    pub async fn changed(&self, after: Lsn, upto: Lsn) -> Result<KeySet> {
+        Ok(self.0.changes(after, upto).await?.keys)
     }
 }
 

@@ -134,8 +134,24 @@ impl History {
             return self.last_commit_of(timeline, time, saved).await.map(Some);
         }
         // Only the timeline that was left knows when its next commit came.
-        let left = era.previous_history.as_ref().map(|previous_history| previous_history.timeline);
+        let Some(previous_history) = &era.previous_history else { return Ok(None) };
+        let left = self.left_timeline(previous_history, time).await?;
         Ok(self.left_commit_by(left, time).await?.filter(|commit| *commit <= shared))
+    }
+
+    /// Nothing pins a timeline that was left unwritten. Once it is gone, its keeper's stands for it.
+    async fn left_timeline(
+        &self,
+        left: &PreviousHistory,
+        time: Timestamp,
+    ) -> Result<Option<TimelineRef>> {
+        if self.rows.get(&Timeline::at(left.timeline)).await?.is_some() {
+            return Ok(Some(left.timeline));
+        }
+        let keeper = self.rows.get(&Branch::at(left.timeline.tenant, &left.name)).await?;
+        let Some(keeper) = keeper.filter(|it| it.id == left.id) else { return Ok(None) };
+        let eras = self.rows.get(&Eras::at(keeper.timeline)).await?;
+        Ok(eras.is_none_or(|eras| eras.are_all_over_by(time)).then(|| keeper.timeline_ref()))
     }
 
     /// The last commit by `time` of a timeline that was left, if that still has its history.
@@ -188,6 +204,17 @@ impl History {
             }
         }
         Ok(name)
+    }
+
+    /// Whether dates show that the committed WAL up to `position` was saved by `time`.
+    pub async fn was_saved_by(
+        &self,
+        timeline: &Timeline,
+        position: Lsn,
+        time: Timestamp,
+    ) -> Result<bool> {
+        let Saved { least, is_undated, .. } = self.saved_by(timeline, time, Ok(position)).await?;
+        Ok(least == position && !is_undated)
     }
 
     /// The oldest kept point, if it stands for `time`. An idle branch's last commit leaves the

@@ -11,7 +11,7 @@ use silt_base::{Lsn, Result, TimelineId};
 
 use super::{Branch, BranchId, Key, Row, Timeline, TimelineRef, Transaction};
 
-/// Beyond this many, the two oldest eras become one whose commits count as dropped. So do margins.
+/// Beyond this many, two of the oldest eras become one whose commits count as dropped. So do margins.
 const ERAS_MAX: usize = 64;
 
 /// The row exists only if there is an era or a gap.
@@ -129,6 +129,13 @@ impl Eras {
         dropped.or_else(|| later.find(|era| era.since.is_none()))
     }
 
+    /// Whether the lineage has left no commit behind from `time` on, by any clock.
+    pub fn are_all_over_by(&self, time: Timestamp) -> bool {
+        self.eras.iter().all(|era| era.until <= time)
+            && self.margins.iter().all(|margin| margin.times.end <= time)
+            && self.gaps.iter().all(|gap| gap.times.end <= time)
+    }
+
     pub fn margins_around(&self, time: Timestamp) -> impl Iterator<Item = &Margin> {
         self.margins.iter().filter(move |margin| margin.times.contains(&time))
     }
@@ -188,8 +195,9 @@ impl Eras {
             era.shared_through = era.shared_through.map(|shared| shared.min(start));
         }
         while eras.len() > ERAS_MAX {
-            let oldest = eras.remove(0);
-            let next = &mut eras[0];
+            let index = first_to_merge(&eras);
+            let oldest = eras.remove(index);
+            let next = &mut eras[index];
             next.since = oldest.since.min(next.since);
             next.until = oldest.until.max(next.until);
             next.shared_through = oldest.shared_through.min(next.shared_through);
@@ -210,6 +218,15 @@ impl Eras {
         }
         Self { timeline, eras, margins, gaps }
     }
+}
+
+/// Of several restores to one point, only the first ends an era whose WAL the lineage has. So the
+/// others are merged before it.
+fn first_to_merge(eras: &[Era]) -> usize {
+    let are_repeats = |three: &[Era]| {
+        three.iter().all(|era| era.since.is_none() && era.shared_through == three[0].shared_through)
+    };
+    eras.windows(3).take(2).position(are_repeats).map_or(0, |first| first + 1)
 }
 
 fn joined(one: &Range<Timestamp>, other: &Range<Timestamp>) -> Range<Timestamp> {
@@ -242,5 +259,24 @@ mod tests {
         assert!((1..=100).all(|it| eras.margins_around(Timestamp(10 * it + 2)).count() == 1));
         let further_back = eras.passed_to(TimelineId(101), Lsn(50));
         assert_eq!(shared(&further_back, 995), Some(Lsn(50)));
+    }
+
+    #[test]
+    fn restores_to_one_point_do_not_crowd_out_the_era_that_it_lies_in() {
+        for first in [1, 2, 30, 100] {
+            let mut eras = Eras::none(TimelineId(0));
+            for number in 1..=300 {
+                let (now, start) = (Timestamp(10 * number), Lsn(number.min(first)));
+                let id = TimelineId(number.into());
+                let timeline = TimelineRef { tenant: silt_base::TenantId(1), id };
+                let left =
+                    PreviousHistory { timeline, id: BranchId::generate(), name: "old".into() };
+                eras.end(start, Some(left), Now { cluster: now, own: now });
+                eras = eras.passed_to(id, start);
+            }
+            let left = eras.around(Timestamp(10 * first - 1)).unwrap().previous_history.as_ref();
+            assert_eq!(left.map(|it| it.timeline.id), Some(TimelineId(first.into())));
+            assert!((0..3000).all(|time| eras.around(Timestamp(time)).is_some()));
+        }
     }
 }

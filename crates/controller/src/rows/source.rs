@@ -36,8 +36,19 @@ impl Caller {
         timeline: &Timeline,
         position: Lsn,
     ) -> Result<()> {
+        match self.oldest_readable(branch, timeline)? {
+            oldest if position >= oldest => Ok(()),
+            oldest => Err(Error::denied(format_args!(
+                "this token cannot see what {} held before {oldest}",
+                branch.name
+            ))),
+        }
+    }
+
+    /// Fails if the caller may see nothing of `branch`.
+    pub fn oldest_readable(self, branch: &Branch, timeline: &Timeline) -> Result<Lsn> {
         self.require_loaded(branch)?;
-        let Some(source) = self.source else { return Ok(()) };
+        let Some(source) = self.source else { return Ok(Lsn::ZERO) };
         let name = &branch.name;
         let oldest = if self.require_access(branch).is_ok() {
             branch.forked_at
@@ -55,11 +66,6 @@ impl Caller {
         } else {
             timeline.start
         };
-        match position >= oldest {
-            true => Ok(()),
-            false => Err(Error::denied(format_args!(
-                "this token cannot see what {name} held before {oldest}"
-            ))),
-        }
+        Ok(oldest)
     }
 }

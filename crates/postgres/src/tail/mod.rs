@@ -1,7 +1,10 @@
 //! Tells whether WAL of unknown origin is what a timeline has ingested, without the timeline's log.
 
+mod replayed;
+
 use silt_base::{Error, ErrorKind, Lsn, Result, planted};
 
+pub use self::replayed::differences;
 use crate::Store;
 use crate::history::last_commit_end;
 use crate::state::{self, Control, Fingerprint, LastRecord};

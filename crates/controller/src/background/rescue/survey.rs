@@ -263,6 +263,16 @@ impl Rescuer {
                 Ok(true) if survey.end >= timeline.horizon => return Ok(TailFate::Joined),
                 Ok(false) => return Ok(TailFate::Dropped),
                 Err(error) if error.kind() != ErrorKind::NotKept => return Err(error),
+                Err(_) if status.commit >= timeline.horizon => {
+                    let differing = async {
+                        let changed = pages.changed(status.commit, survey.end).await?;
+                        let overlap = (status.commit, survey.end);
+                        tail::differences(&pages, overlap, wal.into(), &changed).await
+                    };
+                    if Box::pin(differing).await.is_ok_and(|keys| keys.is_empty()) {
+                        return Ok(TailFate::Joined);
+                    }
+                }
                 Ok(true) | Err(_) => {}
             }
         }

@@ -188,3 +188,17 @@ async fn what_a_change_keeps_gets_its_whole_time_however_long_the_change_waited(
     assert!(shop.api.deleted_branches("shop").await.unwrap()[0].purge_at >= hours(24));
     assert!(shop.api.branch("shop", "keeper").await.unwrap().expires_at >= Some(hours(1)));
 }
+
+#[tokio::test]
+async fn a_branch_that_is_restored_before_it_is_written_keeps_its_times() {
+    let shop = Shop::start().await;
+    let time = shop.timed_write("main", 1).await;
+    for change in ["unprotect", "delete", "undelete"] {
+        shop.cluster.silt(&format!("branch {change} shop/main")).await;
+    }
+    shop.restore("main", time, "old").await.unwrap();
+    // So that the timeline which it left is reclaimed.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    shop.write("old", 2).await;
+    assert_eq!(shop.shown("main", time).await.unwrap(), "1");
+}

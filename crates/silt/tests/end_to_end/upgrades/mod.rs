@@ -1,8 +1,10 @@
 //! Directories that real releases wrote, packed by `scripts/record-release.py`.
 
 mod old_data;
+mod old_tails;
 mod old_wal;
 mod origins;
 mod release;
 mod time_to_live;
+mod tokens;
 mod unlogged_indexes;
