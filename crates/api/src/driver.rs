@@ -91,6 +91,29 @@ impl<'a> PostgresUrl<'a> {
 
     /// The URL as `driver` takes it. `authority_file` is as in [`DriverQuery`].
     pub fn for_driver(&self, driver: Driver, authority_file: Option<&str>) -> String {
+        PostgresUrl { database: &self.database_for(driver), ..*self }
+            .in_syntax_of(driver, authority_file)
+    }
+
+    /// The database's name, without the escapes that `driver` would take for a part of it.
+    fn database_for(&self, driver: Driver) -> String {
+        let is_plain: fn(char) -> bool = match driver {
+            // It uses JavaScript's `decodeURI`.
+            Driver::NodePostgres => |letter| ";/:@&=+$,".contains(letter),
+            // Before 2.1 it decodes nothing.
+            Driver::Sqlalchemy | Driver::SqlalchemyPsycopg | Driver::SqlalchemyAsyncpg => {
+                |letter| !letter.is_control() && !"%?".contains(letter)
+            }
+            _ => return self.database.to_owned(),
+        };
+        let Ok(name) = percent_decode_str(self.database).decode_utf8() else {
+            return self.database.to_owned();
+        };
+        let spell = |it: char| if is_plain(it) { it.to_string() } else { escape(&it.to_string()) };
+        name.chars().map(spell).collect()
+    }
+
+    fn in_syntax_of(&self, driver: Driver, authority_file: Option<&str>) -> String {
         let Self { user, password, gateways, database, settings } = *self;
         let authority = |path| format!("sslrootcert={}", escape(path));
         let verification = |trust: Option<String>| {
@@ -204,6 +227,18 @@ fn escape(text: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_database_has_only_the_escapes_that_its_driver_undoes() {
+        let url = PostgresUrl::parse("postgresql://u:p@a:1/a%2Eb%24%20%C3%A9%3F%0A").unwrap();
+        for (driver, name) in [
+            (Driver::Libpq, "/a%2Eb%24%20%C3%A9%3F%0A"),
+            (Driver::NodePostgres, "/a.b$%20%C3%A9%3F%0A"),
+            (Driver::Sqlalchemy, "/a.b$ é%3F%0A?"),
+        ] {
+            assert!(url.for_driver(driver, None).contains(name), "{driver:?}");
+        }
+    }
 
     #[test]
     fn a_url_with_one_gateway_has_no_timeout() {

@@ -3,27 +3,19 @@
 use silt_base::{Error, Result};
 use silt_wire::protocol::control::Login;
 
-/// Postgres accepts any setting with a dot in its name, so this one is passed on with the others.
-const SETTING: &str = "silt.branch=";
-
 pub fn login(user: &str, options: &str, server_name: Option<&str>) -> Result<Login> {
-    let to = |(tenant, branch): (&str, &str)| Login {
-        role: user.into(),
-        tenant: tenant.into(),
-        branch: branch.into(),
-        at: None,
-    };
-    if let Some(path) = options.split_ascii_whitespace().rev().find_map(branch_setting) {
-        let malformed = || Error::invalid("silt.branch must be tenant/branch");
-        return path.split_once('/').map(to).ok_or_else(malformed);
+    let to = |(tenant, branch)| Login::from_names(user, tenant, branch);
+    if let Some(path) = options.split_ascii_whitespace().rev().find_map(Login::branch_in_option) {
+        let malformed = || {
+            Error::invalid(
+                "silt.branch must be tenant/branch, and may end as a read-only URL's user does",
+            )
+        };
+        return path.split_once('/').and_then(to).ok_or_else(malformed);
     }
     // Both are in one label, because a wildcard certificate covers no more.
     let named = server_name.and_then(|name| name.split('.').next()?.split_once("--"));
-    user.parse().or_else(|error| named.map(to).ok_or(error))
-}
-
-fn branch_setting(word: &str) -> Option<&str> {
-    ["", "-c", "--"].iter().find_map(|flag| word.strip_prefix(flag)?.strip_prefix(SETTING))
+    user.parse().or_else(|error| named.and_then(to).ok_or(error))
 }
 
 #[cfg(test)]

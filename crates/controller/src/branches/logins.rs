@@ -21,7 +21,7 @@ const ATTEMPTS: usize = 6;
 /// Channel binding ties the login to the certificate that the client sees, so only a server that
 /// knows the password passes. Unlike `verify-full` it needs no file, so the URL works anywhere.
 const TLS_SETTINGS: &str = "sslmode=require&channel_binding=require";
-const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-');
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-').remove(b'.');
 
 pub struct Logins {
     pub node: Node,

@@ -160,6 +160,23 @@ impl Login {
     /// After a user name, this asks for no session, but only that a draining gateway waits for the client.
     pub const HOLD_SUFFIX: &str = "~hold";
 
+    /// The value, if this word of a client's `options` sets `silt.branch`. Postgres accepts any
+    /// setting with a dot in its name, so that one is passed on with the others.
+    pub fn branch_in_option(word: &str) -> Option<&str> {
+        ["", "-c", "--"]
+            .iter()
+            .find_map(|flag| word.strip_prefix(flag)?.strip_prefix("silt.branch="))
+    }
+
+    /// `branch` ends in `~` and an LSN if the login is read-only. `None` if that is malformed.
+    pub fn from_names(role: &str, tenant: &str, branch: &str) -> Option<Self> {
+        let (branch, at) = match branch.split_once('~') {
+            Some((branch, at)) => (branch, Some(Lsn(u64::from_str_radix(at, 16).ok()?))),
+            None => (branch, None),
+        };
+        Some(Self { role: role.into(), tenant: tenant.into(), branch: branch.into(), at })
+    }
+
     /// Whether it opens `main` for writing.
     pub fn is_to_first_branch(&self) -> bool {
         self.branch == "main" && self.at.is_none()
@@ -188,12 +205,8 @@ impl FromStr for Login {
 
     fn from_str(text: &str) -> Result<Self> {
         let parsed = || {
-            let (names, at) = match text.split_once('~') {
-                Some((names, at)) => (names, Some(Lsn(u64::from_str_radix(at, 16).ok()?))),
-                None => (text, None),
-            };
-            let mut names = names.splitn(3, '.').map(str::to_owned);
-            Some(Self { role: names.next()?, tenant: names.next()?, branch: names.next()?, at })
+            let mut names = text.splitn(3, '.');
+            Self::from_names(names.next()?, names.next()?, names.next()?)
         };
         parsed().ok_or_else(|| {
             Error::invalid(
