@@ -6,6 +6,7 @@ use std::process::Command;
 
 use silt_api::{BranchUrl, Driver, PostgresUrl, UrlQuery};
 use silt_base::{Error, Result};
+use silt_wire::protocol::control;
 
 use super::arguments::BranchAt;
 use crate::context::Context;
@@ -71,6 +72,17 @@ impl Psql {
             let value = value.expect("it is aimed at a URL").to_owned();
             psql.arg(option).arg(value).env(variable, "/within-silt-psql-give-a-host-and-a-port");
         }
+        // Whoever names a branch there may give `-U` a plain role.
+        if let (Some(options), BranchAt { path, at: None }) =
+            (own_options_without_branch(), &self.login.branch)
+        {
+            let role = if self.login.admin {
+                control::Login::ADMIN_ROLE
+            } else {
+                control::Login::OWNER_ROLE
+            };
+            psql.env("PGOPTIONS", format!("{options} -c silt.branch={path}")).env("PGUSER", role);
+        }
         let failure = psql.args(self.arguments).exec();
         Err(Error::internal(format_args!("run psql: {failure}")))
     }
@@ -89,7 +101,31 @@ pub fn aim(command: &mut Command, url: PostgresUrl, driver: Driver) {
     for name in OTHER_SERVERS {
         command.env_remove(name);
     }
+    if let Some(options) = own_options_without_branch() {
+        command.env("PGOPTIONS", options);
+    }
     command.envs(url.variables(driver));
+}
+
+/// `None` unless `PGOPTIONS` names a branch, which would outrank the one in a URL.
+fn own_options_without_branch() -> Option<String> {
+    let options = std::env::var("PGOPTIONS").ok()?;
+    let mut is_escaped = false;
+    let words = options.split(|letter: char| {
+        let ends_word = letter.is_ascii_whitespace() && !is_escaped;
+        is_escaped = letter == '\\' && !is_escaped;
+        ends_word
+    });
+    let (mut kept, mut names_branch) = (Vec::new(), false);
+    for word in words.filter(|word| !word.is_empty()) {
+        if control::Login::branch_in_option(word).is_some() {
+            names_branch = true;
+            kept.pop_if(|flag| *flag == "-c");
+        } else {
+            kept.push(word);
+        }
+    }
+    names_branch.then(|| kept.join(" "))
 }
 
 #[derive(clap::Args)]

@@ -49,9 +49,9 @@ impl FailureReport {
             OptionFuture::from(keep_for.map(|time| keep(client, fork, time)))
         );
         let log = log.map_err(Error::unavailable).flatten();
-        let log = log.inspect_err(|error| eprintln!("warning: cannot read {fork}'s log: {error}"));
+        let log = log.inspect_err(|error| tell!("warning: cannot read {fork}'s log: {error}"));
         let kept = kept.transpose();
-        let kept = kept.inspect_err(|error| eprintln!("warning: {fork} may not be kept: {error}"));
+        let kept = kept.inspect_err(|error| tell!("warning: {fork} may not be kept: {error}"));
         // After the log is read, so that no error of this is taken for the command's.
         let slowest = async {
             // A login would wait for a silent host many times as long as this does.
@@ -62,7 +62,7 @@ impl FailureReport {
         };
         let slowest = slowest
             .await
-            .inspect_err(|error| eprintln!("warning: cannot list slow statements: {error}"));
+            .inspect_err(|error| tell!("warning: cannot list slow statements: {error}"));
         Self {
             branch: fork.to_string(),
             errors: log.map(|log| last_errors(log.lines)).unwrap_or_default(),
@@ -76,18 +76,16 @@ impl FailureReport {
     pub fn show(&self, output: Output) {
         let Self { branch, errors, slowest_statements, kept_until } = self;
         if output == Output::Json {
-            return eprintln!("{}", serde_json::json!(self));
+            return tell!("{}", serde_json::json!(self));
         }
         if !errors.is_empty() {
-            eprintln!("Postgres's last errors:\n{}", logs::to_text(errors));
+            tell!("Postgres's last errors:\n{}", logs::to_text(errors));
         }
         if !slowest_statements.is_empty() {
-            eprintln!("{}", statements::to_text(slowest_statements));
+            tell!("{}", statements::to_text(slowest_statements));
         }
         if let Some(until) = kept_until.map(time) {
-            eprintln!(
-                "{branch} is kept until {until}:\n  silt psql {branch}\n  silt logs {branch}"
-            );
+            tell!("{branch} is kept until {until}:\n  silt psql {branch}\n  silt logs {branch}");
         }
     }
 }

@@ -4,9 +4,18 @@
 //! If this process is killed, a small watcher that it started deletes it. If the machine dies, the
 //! fork's time to live does.
 
+/// Like `eprintln!`, but a reader that has gone does not cost the command its exit code.
+macro_rules! tell {
+    ($($text:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($text)*);
+    }};
+}
+
 mod environment;
 mod failure;
 mod hold;
+mod interrupts;
 mod statements;
 mod timing;
 mod trust;
@@ -17,8 +26,7 @@ use std::process::{ExitCode, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use futures::future::OptionFuture;
-use rustix::process::{Pid, Signal, getpgrp, kill_process};
-use rustix::termios::tcgetpgrp;
+use rustix::process::{Pid, Signal, kill_process};
 use silt_api::{Client, CreateBranch, Driver, UpdateBranch};
 use silt_base::{Context as _, Error, ErrorKind, Result};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -100,6 +108,7 @@ impl Run {
         let trust = trust?;
         let _files = give_only_the_fork(command.as_std_mut(), &url, self.driver, trust.clone())?;
         command.env("SILT_BRANCH", fork.to_string());
+        interrupts::note_senders()?;
         let mut stop_requests = StopRequests::listen()?;
         let status = tokio::select! {
             biased;
@@ -125,7 +134,7 @@ impl Run {
             if keep_for.is_none() {
                 match client.delete_branch(&fork.tenant, &fork.branch).await {
                     Err(error) if error.kind() != ErrorKind::NotFound => {
-                        eprintln!("warning: {fork} is left to expire: {error}");
+                        tell!("warning: {fork} is left to expire: {error}");
                     }
                     _ => watcher.kill().await?,
                 }
@@ -139,7 +148,7 @@ impl Run {
         // Silent nodes can make that slow. The watcher or the time to live still removes the fork.
         tokio::select! {
             finished = finish => finished?,
-            _ = stop_requests.next() => eprintln!("warning: interrupted, so {fork} goes later"),
+            _ = stop_requests.next() => tell!("warning: interrupted, so {fork} goes later"),
         }
         let status = status.context(&self.command[0])?;
         let code = status.code().or(status.signal().map(|signal| SIGNAL_EXIT_BASE + signal));
@@ -189,7 +198,7 @@ async fn supervise(
         loop {
             tokio::time::sleep(RENEWAL_INTERVAL).await;
             if let Err(error) = client.update_branch(&fork.tenant, &fork.branch, &renewal).await {
-                eprintln!("warning: cannot renew {fork}: {error}");
+                tell!("warning: cannot renew {fork}: {error}");
             }
         }
     };
@@ -202,17 +211,12 @@ async fn supervise(
             status = child.wait() => return Ok(status?),
             () = &mut renew => continue,
         };
-        // A second Ctrl-C would cut short the command's own cleaning up.
-        if received == Signal::INT && hears_the_terminal() {
+        // Ctrl-C has reached the command too, and a second would cut short its cleaning up.
+        if received == Signal::INT && !interrupts::take_sent() {
             continue;
         }
         if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
             kill_process(pid, received).map_err(Error::internal)?;
         }
     }
-}
-
-/// Whether the terminal sends its Ctrl-C to this process's group, and so to the command as well.
-fn hears_the_terminal() -> bool {
-    std::fs::File::open("/dev/tty").is_ok_and(|terminal| tcgetpgrp(terminal) == Ok(getpgrp()))
 }

@@ -20,8 +20,8 @@ impl RunTiming {
     /// Prints to standard error, since standard output is the command's.
     pub fn show(&self, output: Output) {
         match output {
-            Output::Text => eprintln!("{}", self.to_text()),
-            Output::Json => eprintln!("{}", self.to_json()),
+            Output::Text => tell!("{}", self.to_text()),
+            Output::Json => tell!("{}", self.to_json()),
         }
     }
 

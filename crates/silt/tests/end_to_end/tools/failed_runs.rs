@@ -177,3 +177,35 @@ async fn a_request_to_stop_cuts_short_the_report_on_a_frozen_host() {
     assert!(told.contains("interrupted") && told.contains(fork), "{told}");
     assert_eq!(outcome.status.code(), Some(7));
 }
+
+#[tokio::test]
+async fn a_run_keeps_its_exit_code_though_nobody_reads_its_report() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    for code in [0, 3] {
+        let (_, unread) = std::io::pipe().unwrap();
+        let mut job = cluster.command("run shop/main --timing -- sh -c");
+        job.arg(format!("psql -Xc 'select 1 / 0' 2>/dev/null; exit {code}")).stderr(unread);
+        assert_eq!(job.status().await.unwrap().code(), Some(code));
+    }
+}
+
+#[tokio::test]
+async fn on_a_terminal_a_run_passes_on_a_sent_interrupt_but_not_ctrl_c() {
+    // The command leaves the terminal's group, so it hears only what is passed on.
+    const ON_A_TERMINAL: &str = r#"
+import os, pty, signal, sys
+for is_sent in True, False:
+    pid, terminal = pty.fork()
+    if not pid:
+        job = f"echo begun; exec sleep {20 if is_sent else 1}"
+        os.execv(sys.argv[1], ["silt", "run", "shop/main", "--", "setsid", "sh", "-c", job])
+    os.read(terminal, 100)
+    os.kill(pid, signal.SIGINT) if is_sent else os.write(terminal, b"\x03")
+    print(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))"#;
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    let mut python = tokio::process::Command::new("/usr/bin/python3");
+    python.args(["-c", ON_A_TERMINAL]).arg(Cluster::binary()).env("SILT_DIR", cluster.dir());
+    assert_eq!(run(python.env_remove("SILT_URL")).await.success(), "130\n0");
+}
