@@ -19,6 +19,18 @@ pub fn essence(dump: &[u8]) -> String {
     kept
 }
 
+/// The dump as it would be if `app` were no superuser.
+pub fn with_ordinary_app(dump: &str) -> String {
+    let mut at = 0;
+    while at < dump.len() {
+        if let Some(rest) = dump[at..].strip_prefix("ALTER ROLE app WITH SUPERUSER ") {
+            return format!("{}ALTER ROLE app WITH NOSUPERUSER {rest}", &dump[..at]);
+        }
+        at += line_length(&dump[at..]);
+    }
+    dump.to_owned()
+}
+
 /// Unlike `String::from_utf8_lossy`, this never gives the same text for different bytes.
 fn spell(bytes: &[u8]) -> String {
     let mut text = String::new();

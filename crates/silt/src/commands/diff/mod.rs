@@ -17,10 +17,12 @@ use super::arguments::BranchPath;
 use super::connect::postgres_client;
 use crate::context::Context;
 
-/// The major version, and then each database's name, whether the caller may connect to it, and the
-/// encoding for its dump, as JSON. Nothing can be converted from `SQL_ASCII`.
+/// The major version, whether the caller is a superuser, and then each database's name, whether the
+/// caller may connect to it, and the encoding for its dump, as JSON.
+/// Nothing can be converted from `SQL_ASCII`.
 const DATABASES: &str = "select pg_catalog.json_build_array(
     pg_catalog.current_setting('server_version_num')::int / 10000,
+    (select rolsuper from pg_catalog.pg_roles where rolname = session_user),
     pg_catalog.json_agg(pg_catalog.json_build_array(datname,
         datallowconn and datconnlimit not in (-2, 0)
             and pg_catalog.has_database_privilege(oid, 'connect'),
@@ -74,6 +76,7 @@ impl FromStr for Side {
 struct Server {
     url: String,
     major: u32,
+    is_superuser: bool,
     databases: Vec<(String, bool, String)>,
 }
 
@@ -90,9 +93,9 @@ impl Side {
                 .or(Err(error))?,
             listing => listing?,
         };
-        let (major, databases) =
+        let (major, is_superuser, databases) =
             serde_json::from_slice(&listing).map_err(Error::internal).context(&self.label)?;
-        Ok(Server { url: url.clone(), major, databases })
+        Ok(Server { url: url.clone(), major, is_superuser, databases })
     }
 
     /// The roles, and then each database with its settings and its schema, as Postgres `major` dumps them.
@@ -179,6 +182,10 @@ impl Diff {
             old.databases.iter().find(|(name, is_open, _)| !is_open && name != "template1");
         // Two versions of `pg_dump` would word the same schema differently.
         let major = old.major.max(new.major);
+        // A fork lets `app` in as a superuser only if Silt itself has made it one.
+        let is_promoted = [(&self.old, &old), (&self.new, &new)]
+            .iter()
+            .any(|(side, server)| server.is_superuser && side.path.branch != "main");
         let schemas = async |locks| {
             tokio::try_join!(
                 self.old.schema(&old, major, locks),
@@ -192,6 +199,10 @@ impl Diff {
             }
             both => both?,
         };
+        let [old, new] = [old, new].map(|text| match is_promoted {
+            true => dump::with_ordinary_app(&text),
+            false => text,
+        });
         let changes = TextDiff::from_lines(&old, &new);
         let diff = changes.unified_diff().header(&self.old.label, &self.new.label).to_string();
         let is_same = diff.is_empty();

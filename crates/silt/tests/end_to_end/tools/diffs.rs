@@ -68,3 +68,14 @@ async fn a_table_that_app_may_not_read_is_compared() {
         .await;
     assert!(cluster.try_silt(DIFF).await.success().contains("+    note text"));
 }
+
+#[tokio::test]
+async fn the_superuser_that_a_fork_is_given_is_no_difference() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    cluster.silt("tenant update shop --fork-superuser true").await;
+    cluster.silt("branch create shop/fork --from main").await;
+    assert!(cluster.try_silt(DIFF).await.success().contains("the same"));
+    cluster.connect("shop/fork").await.execute("ALTER ROLE app REPLICATION").await;
+    assert!(cluster.try_silt(DIFF).await.success().contains("+ALTER ROLE app"));
+}
