@@ -109,3 +109,14 @@ fn every_alert_has_a_section_in_the_runbook() {
     assert!(!alerts.is_empty());
     assert_eq!(alerts, sections);
 }
+
+#[tokio::test]
+async fn the_recipes_take_one_of_several_controllers() {
+    let silt = r#"silt() { echo '{"url": "first,second"}'; }"#;
+    for document in ["docs/start.md", "docs/runbook.md", "examples/README.md"] {
+        let text = read(document);
+        let line = text.lines().find(|it| it.contains("status --json | jq -r .url")).unwrap();
+        let script = format!("{silt}\n{line}\necho ${{api:-$SILT_URL}}");
+        assert_eq!(run(Command::new("bash").args(["-c", &script])).await.success(), "first");
+    }
+}
