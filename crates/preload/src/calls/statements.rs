@@ -4,6 +4,7 @@ use std::ffi::{c_int, c_void};
 use std::sync::OnceLock;
 
 use super::COMPUTE;
+use crate::postgres::reminder;
 use crate::postgres::statements::{self, ExecutorHook};
 use crate::session::Event;
 
@@ -29,6 +30,7 @@ interpose! { compute;
             return None;
         }
         let wait = libc_function!(epoll_wait(c_int, *mut c_void, c_int, c_int) -> c_int);
+        let is_early_check = timeout == 0 && reminder::take_early_check();
         super::process::send_held_replies(compute);
         compute.sessions.note(Event::Sleep);
         // Nothing after the wait may change `errno`.
@@ -37,6 +39,14 @@ interpose! { compute;
         // Only now, since a worker's leader may send, and ask for rounds, while the worker sleeps.
         if is_worker {
             compute.control.term.note_worker_wake();
+        }
+        // A client that has only closed its sending side still reads. Events are reported for as
+        // long as they hold, so none is lost.
+        if is_early_check && ready > 0 {
+            let events = std::slice::from_raw_parts(events.cast::<libc::epoll_event>(), ready as usize);
+            if events.iter().all(|it| it.events & (libc::EPOLLHUP | libc::EPOLLERR) as u32 == 0) {
+                return Some(Ok(0));
+            }
         }
         Some(Ok(ready))
     }

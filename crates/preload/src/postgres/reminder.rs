@@ -5,14 +5,18 @@
 
 use std::ffi::c_int;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
-use super::{function, symbol};
+use super::{function, is_set, symbol};
 
 const INTERVAL_MILLIS: c_int = 10;
 /// From `USER_TIMEOUT` up, a `TimeoutId` asks for any that is free.
 const ANY_TIMEOUT: c_int = 31;
 
 static REMINDER: OnceLock<Option<Reminder>> = OnceLock::new();
+/// A check has been brought forward, and is not over.
+static IS_EARLY: AtomicBool = AtomicBool::new(false);
 
 struct Reminder {
     timeout: c_int,
@@ -43,6 +47,22 @@ pub fn stop() {
     }
 }
 
+/// For a wait with no time to sleep: whether it may be part of a check that was brought forward.
+pub fn take_early_check() -> bool {
+    if !IS_EARLY.swap(false, SeqCst) {
+        return false;
+    }
+    let is_latch_set = symbol(c"MyLatch").is_some_and(|latch| {
+        // SAFETY: in a backend it points to a `Latch`, which begins with `sig_atomic_t is_set`.
+        unsafe { latch.cast::<*const c_int>().read().read_volatile() != 0 }
+    });
+    // A check that finds the latch set looks once more.
+    if is_latch_set || is_set(c"CheckClientConnectionPending") {
+        IS_EARLY.store(true, SeqCst);
+    }
+    true
+}
+
 fn register() -> Option<Reminder> {
     type Register = extern "C" fn(c_int, extern "C" fn()) -> c_int;
     // SAFETY: these are their types in `timeout.h` and `timestamp.h`. None leaves by `longjmp`.
@@ -63,6 +83,7 @@ fn register() -> Option<Reminder> {
 /// Runs in the handler of SIGALRM.
 extern "C" fn on_timeout() {
     let Some(Some(reminder)) = REMINDER.get() else { return };
+    IS_EARLY.store(true, SeqCst);
     for flag in reminder.flags {
         // SAFETY: each is a `volatile sig_atomic_t` in `miscadmin.h`.
         unsafe { (flag as *mut c_int).write_volatile(1) };

@@ -52,7 +52,7 @@ impl Request {
     }
 }
 
-/// Finds the bounds of the messages that a client sends after its startup packet.
+/// Finds the bounds of the messages that a client sends. By default, its startup packet has passed.
 #[derive(Default)]
 pub struct Requests {
     /// The current message's header, as far as it has come.
@@ -62,6 +62,11 @@ pub struct Requests {
 }
 
 impl Requests {
+    /// A startup packet is a message that lacks its type.
+    pub fn before_startup_packet() -> Self {
+        Self { header: vec![0], owed: 0 }
+    }
+
     /// How many messages `bytes` complete that ask for a `ReadyForQuery`. `None` if they end the session.
     pub fn follow(&mut self, mut bytes: &[u8]) -> Option<usize> {
         let mut count = 0;

@@ -116,6 +116,10 @@ impl Sessions {
             decode(&message[..length]).ok_or(Errno::PROTO)?;
         let [client, channel] = <[OwnedFd; 2]>::try_from(descriptors).map_err(|_| Errno::MFILE)?;
         let slot = &self.control.sessions[slot as usize];
+        let pipeline = match startup_packet.is_empty() {
+            true => Pipeline::before_startup_packet(),
+            false => Pipeline::default(),
+        };
         *lock(&self.current) = Some(Session {
             slot,
             unread: startup_packet.into(),
@@ -125,7 +129,7 @@ impl Sessions {
             refuses_superuser,
             replies: Replies::default(),
             term: TermGuard::new(self.control.round_nanos_max.load(Relaxed)),
-            pipeline: Pipeline::default(),
+            pipeline,
             commits: Commits::default(),
             worker_wakes: 0,
         });

@@ -20,6 +20,11 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
+    /// For a session whose startup packet is yet to come through its socket.
+    pub fn before_startup_packet() -> Self {
+        Self { requests: Requests::before_startup_packet(), ..Self::default() }
+    }
+
     pub fn note_received(&mut self, bytes: &[u8]) {
         self.unanswered = self.requests.follow(bytes).unwrap_or(0);
     }

@@ -3,14 +3,25 @@
 use futures::FutureExt;
 use futures::future::join_all;
 use silt_testkit::{Cluster, PATIENCE};
+use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
 use super::interruptions::{PAGE_SERVERS, SCAN, reader_of_a_cold_table};
+use super::thaws::protocol::{Client, query};
 
 /// With one thread, the driver has queued all requests before it writes any.
 #[tokio::test]
 async fn a_pipeline_shares_a_round_and_no_statement_keeps_earlier_replies_back() {
-    let cluster = Cluster::start().await;
+    share_a_round(Cluster::start().await).await;
+}
+
+#[tokio::test]
+async fn so_does_a_pipeline_from_a_gateway_on_another_machine() {
+    let builder = Cluster::builder().setting("SILT_PLANTED_BUG", "host-seems-remote");
+    share_a_round(builder.start().await).await;
+}
+
+async fn share_a_round(cluster: Cluster) {
     let (session, api) = (cluster.create_tenant("shop").await, cluster.api().await);
     let rounds =
         async || api.compute("shop", "main").await.unwrap().timing.unwrap().quorum_rounds.count;
@@ -64,4 +75,15 @@ async fn a_wait_for_page_servers_keeps_no_earlier_reply_back() {
     assert!((&mut last).now_or_never().is_none(), "the table was cached");
     PAGE_SERVERS.into_iter().for_each(|node| cluster.resume_node(node));
     assert_eq!(last.await, 100_000);
+}
+
+#[tokio::test]
+async fn a_client_that_has_closed_its_sending_side_gets_all_its_replies() {
+    const SPIN: &str = "do $$ begin while clock_timestamp() < now() + '0.3s' loop end loop; end $$";
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    let mut client = Client::connect(&cluster.url("shop/main").await.parse().unwrap()).await;
+    client.send(&["select 1", SPIN].map(query).concat()).await;
+    client.0.shutdown().await.unwrap();
+    client.skip_past(b"CDO").await;
 }

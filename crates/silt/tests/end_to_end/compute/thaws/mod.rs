@@ -4,7 +4,7 @@
 //! test of a refusal fails with `SILT_PLANTED_BUG=answers-go-unconfirmed`.
 
 mod disposable;
-mod protocol;
+pub(super) mod protocol;
 
 use std::time::Duration;
 
@@ -26,7 +26,12 @@ struct Freeze {
 
 impl Freeze {
     async fn prepare() -> Self {
-        let bugs = std::env::var("SILT_PLANTED_BUG").unwrap_or_default() + ",rounds-never-age";
+        Self::prepare_with("").await
+    }
+
+    async fn prepare_with(switches: &str) -> Self {
+        let bugs =
+            std::env::var("SILT_PLANTED_BUG").unwrap_or_default() + ",rounds-never-age" + switches;
         let builder = Cluster::builder().embedded().arguments("--compute-hosts 2");
         let cluster =
             builder.setting("SILT_PLANTED_BUG", bugs).keeping_frozen_sessions().start().await;

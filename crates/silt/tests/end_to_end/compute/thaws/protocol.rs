@@ -23,7 +23,7 @@ fn frame(kind: u8, body: impl AsRef<[u8]>) -> Vec<u8> {
     [&[kind], &(body.len() as u32 + 4).to_be_bytes()[..], body].concat()
 }
 
-fn query(sql: &str) -> Vec<u8> {
+pub fn query(sql: &str) -> Vec<u8> {
     frame(b'Q', format!("{sql}\0"))
 }
 
@@ -66,10 +66,10 @@ fn cases() -> Vec<Case> {
     ]
 }
 
-struct Client(TcpStream);
+pub struct Client(pub TcpStream);
 
 impl Client {
-    async fn connect(config: &Config) -> Self {
+    pub async fn connect(config: &Config) -> Self {
         let Host::Tcp(gateway) = &config.get_hosts()[0] else { panic!("{config:?}") };
         let mut socket = TcpStream::connect((&gateway[..], config.get_ports()[0])).await.unwrap();
         // The driver only logs in.
@@ -77,7 +77,7 @@ impl Client {
         Self(socket)
     }
 
-    async fn send(&mut self, bytes: &[u8]) {
+    pub async fn send(&mut self, bytes: &[u8]) {
         self.0.write_all(bytes).await.unwrap();
     }
 
@@ -89,7 +89,7 @@ impl Client {
         Some(format!("{}{}", kind as char, String::from_utf8_lossy(&body)))
     }
 
-    async fn skip_past(&mut self, start: &[u8]) {
+    pub async fn skip_past(&mut self, start: &[u8]) {
         loop {
             let message = self.receive().await.unwrap();
             assert!(!message.starts_with('E'), "{message:?}");
@@ -119,7 +119,17 @@ impl Client {
 
 #[tokio::test]
 async fn no_message_with_data_leaves_a_deposed_compute() {
-    let (freeze, cases) = (Freeze::prepare().await, cases());
+    assert_no_data_leaves(Freeze::prepare().await).await;
+}
+
+/// Its host relays nothing while it is paused, but then passes on all that Postgres has sent.
+#[tokio::test]
+async fn nor_does_one_leave_through_a_gateway_on_another_machine() {
+    assert_no_data_leaves(Freeze::prepare_with(",host-seems-remote").await).await;
+}
+
+async fn assert_no_data_leaves(freeze: Freeze) {
+    let cases = cases();
     let config = freeze.cluster.url("shop/main").await.parse().unwrap();
     let mut clients = Vec::new();
     for case in &cases {
