@@ -9,7 +9,8 @@ use tokio::time::timeout;
 
 use crate::messages::{CancelKey, Message, malformed, tag};
 
-const GREETING_BYTES_MAX: usize = 64 << 10;
+/// From 18 on, Postgres reports the whole search path.
+const GREETING_BYTES_MAX: usize = 1 << 20;
 /// Meanwhile the session has a place, even if its client has gone.
 const GREETING_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -29,7 +30,8 @@ async fn read_until_ready(backend: impl AsyncRead + Unpin) -> Result<Greeting> {
     let mut backend = BufReader::new(backend);
     let mut greeting = Greeting::default();
     while greeting.bytes.len() < GREETING_BYTES_MAX {
-        let mut message = Message::read(&mut backend).await?;
+        let room = GREETING_BYTES_MAX - greeting.bytes.len();
+        let mut message = Message::read_up_to(&mut backend, room).await?;
         greeting.bytes.extend(message.encode());
         match message.tag {
             tag::CANCEL_KEY => greeting.cancel_key = message.body.try_get_u64().ok(),
@@ -46,6 +48,16 @@ async fn read_until_ready(backend: impl AsyncRead + Unpin) -> Result<Greeting> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_greeting_may_report_a_long_setting_but_is_bounded() {
+        for (length, passes) in [(100_000, true), (GREETING_BYTES_MAX, false)] {
+            let setting = Message { tag: b'S', body: vec![b'x'; length].into() };
+            let ready = Message { tag: tag::READY, body: "I".into() };
+            let said = [setting.encode(), ready.encode()].concat();
+            assert_eq!(read_greeting(&said[..]).await.is_ok_and(|it| it.bytes == said), passes);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_backend_that_says_nothing_is_given_up() {

@@ -26,6 +26,8 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Well within the `connect_timeout` of a URL.
 const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(500);
+/// PgBouncer drops a login once it has a message's whole header without the body.
+const POOLER_EARLY_BYTES_MAX: usize = 4;
 /// A hold must then prove its password again.
 const HOLD_MAX: Duration = Duration::from_secs(300);
 const LOGGED_NAME_LENGTH_MAX: usize = 300;
@@ -41,6 +43,8 @@ pub struct Authenticated {
     is_hold: bool,
     /// SCRAM's last message, which has not been sent yet.
     reply: Vec<u8>,
+    /// How much of that may go ahead of the rest, as signs of life.
+    early_bytes_max: usize,
 }
 
 pub async fn serve(
@@ -60,7 +64,7 @@ pub async fn serve(
                 let run = gateway.runs.note_session(&who.credential.login);
                 Ok((Attached::start(&gateway, can_hand_over, &who, &startup).await?, run))
             });
-            send_during(&mut client.stream, &who.reply, attach).await.ok()?
+            send_during(&mut client.stream, &who, attach).await.ok()?
         };
         Some((client, who, Some(attached)))
     };
@@ -96,22 +100,23 @@ async fn hold(gateway: &Gateway, mut client: Client, who: &Authenticated) {
     }
 }
 
-/// Sends `bytes` one by one while `work` is slow, and the rest once it is done.
+/// Sends SCRAM's last message byte by byte while `work` is slow, and the rest once it is done.
 ///
 /// Ruby's pg and older releases of psycopg 3 fail for good after a silence of `connect_timeout`, and
 /// libpq accepts no other message at this point. `work` goes on if the client leaves, since its next
 /// attempt needs the same wake.
 async fn send_during<T>(
     client: &mut ClientStream,
-    mut bytes: &[u8],
+    Authenticated { reply, early_bytes_max, .. }: &Authenticated,
     mut work: impl Future<Output = T> + Unpin,
 ) -> Result<T> {
-    let mut sent = Ok(());
+    let (mut bytes, mut sent) = (&reply[..], Ok(()));
     let done = loop {
         if let Ok(done) = timeout(SIGN_OF_LIFE_INTERVAL, &mut work).await {
             break done;
         }
         if sent.is_ok()
+            && reply.len() - bytes.len() < *early_bytes_max
             && let Some(byte) = bytes.split_off(..1)
         {
             sent = send(client, byte).await;
@@ -217,6 +222,7 @@ async fn authenticate(
     let holder = user.strip_suffix(Login::HOLD_SUFFIX);
     let login = addressing::login(holder.unwrap_or(user), &options, client.server_name())?;
     let is_hold = holder.is_some();
+    let is_terse = startup.has_only(&["user", "database"]);
     let client = &mut client.stream;
     startup.set("user", &login.role);
     // A URL can have these settings of libpq's. asyncpg sends them on, as it does any that it does
@@ -234,7 +240,7 @@ async fn authenticate(
     let challenge = async { (challenge(gateway, binding, client).await, Instant::now()) };
     let ((proof, presented), (mut found, mut took)) =
         tokio::join!(challenge, timed(gateway.router.credential(&login)));
-    let (exchange, proof) = proof?;
+    let (exchange, proof, is_bound) = proof?;
     let check = |credential: &Credential| exchange.finish(&proof, &credential.salted);
     // The client may have a newer password than the one remembered.
     if matches!(&found, Ok(Some(last)) if last.is_remembered && check(last).is_none()) {
@@ -253,7 +259,10 @@ async fn authenticate(
     };
     let reply = Message::sasl(SaslStep::Outcome, &outcome).encode();
     let address = SocketAddr::new(peer.ip().to_canonical(), peer.port());
-    Ok(Authenticated { credential, reply, address, is_hold })
+    // So PgBouncer logs in, whereas libpq binds the channel if it can. In plain text they look alike.
+    let is_pooler = is_terse && binding.is_some() && !is_bound;
+    let early_bytes_max = if is_pooler { POOLER_EARLY_BYTES_MAX } else { reply.len() };
+    Ok(Authenticated { credential, reply, early_bytes_max, address, is_hold })
 }
 
 async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {
@@ -261,11 +270,12 @@ async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {
     (work.await, began.elapsed())
 }
 
+/// Returns the client's proof too, and whether that is bound to the channel.
 async fn challenge(
     gateway: &Gateway,
     binding: Option<&[u8]>,
     client: &mut ClientStream,
-) -> Result<(scram::Exchange, String)> {
+) -> Result<(scram::Exchange, String, bool)> {
     let offer = format!("{}\0\0", scram::mechanisms(binding).join("\0"));
     let choice = ask(client, Message::sasl(SaslStep::Offer, &offer)).await?;
     // The mechanism's name ends in a zero, and a length precedes the client's first message.
@@ -280,7 +290,7 @@ async fn challenge(
     let proof = ask(client, Message::sasl(SaslStep::Challenge, exchange.challenge())).await?;
     let proof = String::from_utf8_lossy(&proof.body).into_owned();
     exchange.check_binding(&proof)?;
-    Ok((exchange, proof))
+    Ok((exchange, proof, mechanism.ends_with("-PLUS")))
 }
 
 async fn ask(client: &mut ClientStream, question: Message) -> Result<Message> {

@@ -44,7 +44,7 @@ pub struct Startup {
 
 impl Opening {
     pub async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Result<Self> {
-        let mut body = read_body(stream).await?;
+        let mut body = read_body(stream, MESSAGE_BYTES_MAX).await?;
         match body.try_get_u32().map_err(|_| malformed())? {
             TLS_CODE => Ok(Self::Tls),
             GSS_CODE => Ok(Self::Gss),
@@ -76,6 +76,10 @@ impl Startup {
 
     pub fn bytes(&self, name: &str) -> &[u8] {
         self.parameters.iter().rfind(|(key, _)| key == name).map_or(&[], |(_, value)| value)
+    }
+
+    pub fn has_only(&self, names: &[&str]) -> bool {
+        self.parameters.iter().all(|(key, _)| names.contains(&key.as_str()))
     }
 
     /// Replaces every value of `name`, so that a repeated `user` cannot slip past the gateway.
@@ -168,8 +172,15 @@ impl Message {
     }
 
     pub async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Result<Self> {
+        Self::read_up_to(stream, MESSAGE_BYTES_MAX).await
+    }
+
+    pub async fn read_up_to(
+        stream: &mut (impl AsyncRead + Unpin),
+        bytes_max: usize,
+    ) -> Result<Self> {
         let tag = stream.read_u8().await.map_err(hung_up)?;
-        Ok(Self { tag, body: read_body(stream).await? })
+        Ok(Self { tag, body: read_body(stream, bytes_max).await? })
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -182,9 +193,9 @@ pub async fn send(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> Resul
     stream.flush().await.map_err(hung_up)
 }
 
-async fn read_body(stream: &mut (impl AsyncRead + Unpin)) -> Result<Bytes> {
+async fn read_body(stream: &mut (impl AsyncRead + Unpin), bytes_max: usize) -> Result<Bytes> {
     let length = stream.read_u32().await.map_err(hung_up)? as usize;
-    let length = length.checked_sub(size_of::<u32>()).filter(|&length| length <= MESSAGE_BYTES_MAX);
+    let length = length.checked_sub(size_of::<u32>()).filter(|&length| length <= bytes_max);
     let mut body = vec![0; length.ok_or_else(malformed)?];
     stream.read_exact(&mut body).await.map_err(hung_up)?;
     Ok(body.into())

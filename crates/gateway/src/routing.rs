@@ -39,11 +39,29 @@ const ATTACH_PAUSE: Duration = Duration::from_millis(100);
 struct Remembered {
     password: Password,
     salted: SaltedPassword,
-    placement: Placement,
     stops: Option<u32>,
     is_app_ordinary: bool,
     /// When a controller last gave this password.
     confirmed_at: Arc<Mutex<Instant>>,
+}
+
+/// The logins that may join each other's compute. They differ only in their role: one that is
+/// remembered with a replaced password must never learn of a later compute.
+#[derive(PartialEq, Eq, Hash)]
+struct Peers {
+    without_role: Login,
+    password: String,
+    is_app_ordinary: bool,
+}
+
+impl Peers {
+    fn of(proven: &Credential) -> Self {
+        Self {
+            without_role: Login { role: String::new(), ..proven.login.clone() },
+            password: proven.password.0.clone(),
+            is_app_ordinary: proven.is_app_ordinary,
+        }
+    }
 }
 
 pub struct Router {
@@ -51,6 +69,7 @@ pub struct Router {
     /// One salt serves all, since passwords are random and none is stored here.
     salt: Salt,
     remembered: Cache<Login, Remembered>,
+    placements: Cache<Peers, Placement>,
     remember_for: Duration,
 }
 
@@ -77,7 +96,8 @@ pub fn padded(took: Duration) -> Duration {
 impl Router {
     pub fn new(node: Node, remember_for: Duration) -> Self {
         let remembered = Cache::new(LOGINS_REMEMBERED_MAX);
-        Self { node, salt: rand::random(), remembered, remember_for }
+        let placements = Cache::new(LOGINS_REMEMBERED_MAX);
+        Self { node, salt: rand::random(), remembered, placements, remember_for }
     }
 
     pub fn salt(&self) -> &Salt {
@@ -167,7 +187,7 @@ impl Router {
         request: &SessionRequest,
     ) -> Result<(Placement, Session)> {
         let last = self.recall(&proven.login).filter(|last| last.password == proven.password);
-        let Some(Remembered { placement, .. }) = last else {
+        let Some(placement) = last.and_then(|_| self.placements.get(&Peers::of(proven))) else {
             return self.wake(proven, request).await;
         };
         let mut rejoin = pin!(async {
@@ -221,14 +241,9 @@ impl Router {
                     let (password, salted) = (proven.password.clone(), proven.salted.clone());
                     let confirmed_at = Arc::new(Mutex::new(Instant::now()));
                     let (stops, is_app_ordinary) = (*proven.stops.lock(), proven.is_app_ordinary);
-                    let known = Remembered {
-                        password,
-                        salted,
-                        placement,
-                        stops,
-                        is_app_ordinary,
-                        confirmed_at,
-                    };
+                    let known =
+                        Remembered { password, salted, stops, is_app_ordinary, confirmed_at };
+                    self.placements.insert(Peers::of(proven), placement);
                     self.remembered.insert(proven.login.clone(), known);
                     return Ok((placement, session));
                 }

@@ -5,6 +5,8 @@
 
 use std::ffi::{CStr, c_int};
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::COMPUTE;
 use crate::postgres::login_triggers;
@@ -16,6 +18,7 @@ const ADMIN_ROLE: &CStr = c"admin";
 const APP_ROLE: &CStr = c"app";
 
 static NEXT_HOOK: OnceLock<Option<AuthenticationHook>> = OnceLock::new();
+static IS_RESERVE_LOWERED: AtomicBool = AtomicBool::new(false);
 
 /// For the postmaster, whose children inherit the hook.
 pub unsafe fn check_expiry() {
@@ -34,7 +37,18 @@ unsafe extern "C" fn on_login(port: *const Port, status: c_int) {
         unsafe { parameters::allow(SetBy::Superusers) };
     }
     unsafe { login_triggers::skip_if_none_fires() };
+    // The host has just asked about this role, in a session that counts among the reserved ones.
+    if ![APP_ROLE, ADMIN_ROLE].contains(&role) && !IS_RESERVE_LOWERED.swap(true, Relaxed) {
+        logins::change_reserved_connections(-1);
+    }
     if let Some(Some(next)) = NEXT_HOOK.get() {
         unsafe { next(port, status) };
+    }
+}
+
+/// For a backend that reads a request, and so has been admitted.
+pub fn restore_reserve() {
+    if IS_RESERVE_LOWERED.swap(false, Relaxed) {
+        logins::change_reserved_connections(1);
     }
 }

@@ -126,6 +126,7 @@ interpose! { compute;
     fn [recv](socket: c_int, buffer: *mut c_void, length: usize, flags: c_int) -> isize {
         (compute.sessions.is_client(socket) && length > 0).then(|| {
             let client = BorrowedFd::borrow_raw(socket);
+            super::logins::restore_reserve();
             send_held_replies(compute);
             let flags = RecvFlags::from_bits_retain(flags as u32);
             let receive = |buffer: &mut [u8]| Ok(rustix::net::recv(client, buffer, flags)?.0);

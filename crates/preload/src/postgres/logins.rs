@@ -36,6 +36,15 @@ pub unsafe fn replace_authentication_hook(hook: AuthenticationHook) -> Option<Au
     unsafe { variable.cast::<Option<AuthenticationHook>>().replace(Some(hook)) }
 }
 
+/// Adds to `superuser_reserved_connections`, in this process alone.
+pub fn change_reserved_connections(by: c_int) {
+    let name = if major() == 15 { c"ReservedBackends" } else { c"SuperuserReservedConnections" };
+    if let Some(reserved) = symbol(name) {
+        // SAFETY: this is its type in `postmaster.h`, and a backend has one thread.
+        unsafe { *reserved.cast::<c_int>() += by };
+    }
+}
+
 /// Whether the role exists, and its `rolvaliduntil` has passed.
 ///
 /// # Safety

@@ -2,8 +2,10 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
-use silt_testkit::{Cluster, Outcome, repository_file, run};
+use silt_testkit::{Cluster, Outcome, repository_file, run, until};
 use silt_wire::security::Identity;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -50,7 +52,7 @@ fn job(driver: &str) -> String {
     }
 }
 
-async fn query(cluster: &Cluster, driver: &str, url: &str) -> Outcome {
+pub async fn query(cluster: &Cluster, driver: &str, url: &str) -> Outcome {
     let mut shell = Command::new("sh");
     run(shell.args(["-c", &job(driver)]).env("DATABASE_URL", url).current_dir(cluster.dir())).await
 }
@@ -121,6 +123,42 @@ async fn drivers_that_try_no_other_gateway_after_a_timeout_outlast_a_slow_wake()
         cluster.resume_node("pageserver-1");
         assert_eq!(outcome.success(), "42");
     }
+}
+
+#[tokio::test]
+async fn so_does_pgbouncer() {
+    let cluster = cluster_with_tls("--pageservers 1").await;
+    let url = cluster.url("shop/main").await;
+    let parts = Vec::from_iter(url.split([':', '@', ',', '/']).filter(|it| !it.is_empty()));
+    let [_scheme, user, password, host, port, ..] = parts[..] else { panic!("{url}") };
+    let dir = tempfile::tempdir().unwrap();
+    fs::set_permissions(&dir, fs::Permissions::from_mode(0o777)).unwrap();
+    let place = dir.path().display();
+    let settings = format!(
+        "[databases]\napp = host={host} port={port} user={user} password={password}\n[pgbouncer]\n\
+         unix_socket_dir = {place}\nauth_type = any\nserver_tls_sslmode = require\n\
+         server_login_retry = 1\nserver_connect_timeout = 100\nlogfile = log\n"
+    );
+    fs::write(dir.path().join("pooler.ini"), settings).unwrap();
+    let mut pooler = Command::new("/usr/sbin/pgbouncer");
+    if rustix::process::getuid().is_root() {
+        const NOBODY: u32 = 65534;
+        pooler.uid(NOBODY);
+    }
+    pooler.args(["--quiet", "pooler.ini"]).current_dir(&dir).kill_on_drop(true);
+    let _pooler = pooler.spawn().unwrap();
+    let log = || fs::read_to_string(dir.path().join("log")).unwrap_or_default();
+    until("it listens", async || log().contains("process up")).await;
+
+    cluster.pause_node("pageserver-1");
+    let thaw = async {
+        until("it has a client", async || log().contains("login attempt")).await;
+        tokio::time::sleep(Duration::from_millis(3500)).await;
+        cluster.resume_node("pageserver-1");
+    };
+    let pooled = format!("host={place} port=6432 user=app dbname=app");
+    assert_eq!(tokio::join!(psql(&pooled), thaw).0.success(), "42");
+    assert!(!log().contains("partial pkt"), "{}", log());
 }
 
 #[tokio::test]

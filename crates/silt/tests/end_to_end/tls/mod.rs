@@ -1,7 +1,7 @@
 //! What users' clients make of a cluster's certificates, or of an operator's own.
 
 mod certificates;
-mod drivers;
+pub(crate) mod drivers;
 mod plain_roles;
 mod sessions;
 
