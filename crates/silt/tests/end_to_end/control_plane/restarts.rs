@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use rustix::process::Signal;
-use silt_api::{CreateBranch, CreateTenant, NodeState, ResidencyState, StartCompute};
+use silt_api::{
+    CreateBranch, CreateTenant, Driver, NodeState, PostgresUrl, ResidencyState, StartCompute,
+};
 use silt_testkit::{Cluster, Session, eventually, send_signal, until};
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
 use super::Shop;
+use crate::tls::drivers;
 
 impl Shop {
     fn terminate(&self, node: &str) {
@@ -154,6 +157,21 @@ async fn a_draining_gateway_turns_latecomers_away_only_by_closing_its_port() {
     let (shop, url, late) = drain_with_a_late_session().await;
     let refusal = first_refusal(&url).await;
     assert!(!refusal.contains("FATAL"), "{refusal}");
+
+    let gateway = url.split(['@', '/']).nth(3).unwrap();
+    let both = shop.url("run", None).await.unwrap().replace('@', &format!("@{gateway},"));
+    let _elsewhere = Session::connect(&both).await;
+    // Those for node-postgres and Rails name one gateway.
+    for (name, driver) in [
+        ("libpq", Driver::Libpq),
+        ("asyncpg", Driver::Asyncpg),
+        ("sqlalchemy", Driver::Sqlalchemy),
+        ("sqlalchemy-asyncpg", Driver::SqlalchemyAsyncpg),
+        ("jdbc", Driver::Jdbc),
+    ] {
+        let url = PostgresUrl::parse(&both).unwrap().for_driver(driver, None);
+        assert_eq!(drivers::query(&shop.cluster, name, &url).await.success(), "42", "{name}");
+    }
     late.batch_execute("select").await.unwrap();
     drop(late);
     shop.until_stopped("gateway-1").await;
