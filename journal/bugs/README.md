@@ -199,6 +199,13 @@ of the correctness review by their harm. A new file needs no line here.
 - [A stray file of multixact members made an import claim four billion](import-of-members-ahead.md)
 - [A session could take over another's cancel key](colliding-cancel-keys.md)
 - [A gateway waited for ever for a silent backend](greeting-without-a-timeout.md)
+- [`silt run` lost exit codes and signals, and followed `PGOPTIONS`](run-lost-codes-and-signals.md)
+- [Roles and databases with a dot had no working URL](dotted-names-had-no-url.md)
+- [The manual's recipes failed with two controllers](recipes-took-a-list-for-a-url.md)
+- [`silt diff` found a change in every fork with a superuser](diff-showed-a-forks-superuser.md) (open in part)
+- [A relayed session's requests were parsed out of step](relayed-requests-were-out-of-step.md)
+- [Sound logins failed](sound-logins-failed.md) (open in part)
+- [Sessions were cut that stock Postgres would serve](sessions-were-cut-early.md) (open in part)
 - [A killed `silt run` left its fork](killed-run-left-its-fork.md)
 - [An interrupted `silt up` left nodes running](interrupted-up-left-nodes.md)
 - [Some drivers cannot read a URL with two gateways](two-gateways-and-one-host-drivers.md)

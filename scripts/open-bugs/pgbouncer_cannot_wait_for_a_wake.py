@@ -1,11 +1,11 @@
-"""PgBouncer cannot log in while a wake takes over 2.5 s.
+"""In plain text, PgBouncer cannot log in while a wake takes over 2.5 s.
 
 Steps: PgBouncer, with its default settings, is in front of the gateway, and the branch is asleep. A client asks
 while the page server is paused for 4 s. Control: the client connects to the gateway itself. Needs `pgbouncer` on
 the PATH, or named in $PGBOUNCER.
 Expected: an answer after about 4 s. Got: PgBouncer drops its login with "partial pkt in login phase". It then tries
 no other login for its `server_login_retry`, so the answer takes 15 s. Seen with PgBouncer 1.18.
-Cause: crates/gateway/src/client.rs:74 (`send_during`) sends the last message of SCRAM one byte every 500 ms while
+Cause: crates/gateway/src/client.rs (`send_during`) sends the last message of SCRAM one byte every 500 ms while
 the wake is slow. With the fifth byte the header is whole, and PgBouncer takes a message whose body is missing for a
 broken login.
 """

@@ -137,6 +137,26 @@ async fn a_running_compute_is_reachable_without_a_controller() {
 }
 
 #[tokio::test]
+async fn so_is_one_that_another_role_has_woken_but_not_with_a_replaced_password() {
+    let cluster = Cluster::start_embedded().await;
+    cluster
+        .create_tenant("shop")
+        .await
+        .execute("create role web login; create role old login")
+        .await;
+    let old = cluster.url("shop/main").await.replace("//app.", "//old.");
+    Session::connect(&old).await;
+    cluster.silt("branch rotate-password shop/main").await;
+    let web = cluster.url("shop/main").await.replace("//app.", "//web.");
+    Session::connect(&web).await;
+    cluster.silt("compute stop shop/main").await;
+    let _waker = cluster.connect("shop/main").await;
+    cluster.kill_node("controller-1").await;
+    Session::connect(&web).await;
+    refusal(&old).await;
+}
+
+#[tokio::test]
 async fn a_cluster_with_tls_takes_no_plain_text() {
     let cluster = Cluster::builder().arguments("--tls").start().await;
     cluster.silt("tenant create shop").await;
