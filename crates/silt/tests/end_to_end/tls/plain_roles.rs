@@ -1,6 +1,6 @@
 //! The user can be a plain role, and Postgres sees where its client is.
 
-use silt_testkit::{Cluster, Session, eventually, postgres_program, run};
+use silt_testkit::{Cluster, Session, postgres_program, run};
 use tokio_postgres::NoTls;
 
 const WHO: &str = "select user, inet_client_addr() << '127.0.0.0/8', \
@@ -60,11 +60,18 @@ async fn every_role_gets_all_connections_but_the_reserved_ones() {
     let app = cluster.create_tenant("shop").await;
     app.execute("create role web login").await;
     let url = cluster.url("shop/main").await.replace("//app.", "//web.");
-    let mut sessions = vec![app];
+    let (mut sessions, mut refusals) = (vec![app], 0);
     while sessions.len() < 97 {
-        // One of the host's sessions may still be leaving as the next begins.
-        sessions
-            .push(eventually("it gets in", async || Session::try_connect(&url).await.ok()).await);
+        match Session::try_connect(&url).await {
+            Ok(session) => sessions.push(session),
+            // One of the host's sessions may still be leaving as the next begins. Many tries
+            // would also find a moment with neither.
+            Err(refusal) => {
+                refusals += 1;
+                assert!(refusals < 5, "{refusal}");
+                tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+            }
+        }
     }
     assert_eq!(sessions[96].value("show superuser_reserved_connections").await, "3");
     cluster.connect("shop/main --admin").await;
