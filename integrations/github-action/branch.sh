@@ -58,6 +58,21 @@ exists() {
   call not_found GET "$branches/$name"
 }
 
+# A token with --from cannot use the fork of an earlier token, so it takes a name of its own.
+# It keeps that name once the other fork has expired.
+choose_name() {
+  local own
+  own=$(printf '%s\n%s' "$digest" "$SILT_TOKEN" | sha256sum)
+  own=${name:0:110}-${own:0:8}
+  if call not_found GET "$branches/$own"; then
+    name=$own
+  elif exists && is_ours && jq -e '.url | not' "$work/reply" >/dev/null &&
+    ! call '.*' GET "$branches/$name/url" && [ "$(jq -r .code "$work/reply")" = denied ]; then
+    echo "This token cannot use $TENANT/$name, which is left to expire. Its own fork is $own."
+    name=$own
+  fi
+}
+
 # fork TOLERATED NAME SECONDS
 fork() {
   local request
@@ -143,6 +158,7 @@ publish_url() {
   echo "database-url=$url" >>"$GITHUB_OUTPUT"
 }
 
+choose_name
 case "$ACTION" in
 create)
   { exists && require_ours && renew; } || create

@@ -133,6 +133,30 @@ async fn the_github_action_follows_inputs_that_change() {
 }
 
 #[tokio::test]
+async fn the_github_action_goes_on_with_a_new_token_for_its_source() {
+    let (cluster, variables) = demo_cluster().await;
+    let outputs = cluster.dir().join("outputs");
+    let action = async |action: &str, token: &str| {
+        fs::write(&outputs, "").unwrap();
+        let mut script = Command::new(repository_file("integrations/github-action/branch.sh"));
+        script.envs(variables.clone()).env("SILT_TOKEN", token).env("GITHUB_OUTPUT", &outputs);
+        script.envs([("ACTION", action), ("TENANT", "demo"), ("BRANCH", "pr-7")]);
+        run(script.envs([("FROM", "main"), ("TTL_SECONDS", "3600")])).await.success();
+        fs::read_to_string(&outputs).unwrap()
+    };
+    let token = async || cluster.silt("token create --tenant demo --forks-only --from main").await;
+    let (old, new, before) = (token().await, token().await, cluster.json("branch list demo").await);
+    let (first, second) = (action("reset", &old).await, action("reset", &new).await);
+    assert!(first.contains("app.demo.pr-7:") && second.contains("app.demo.pr-7-"), "{second}");
+    action("delete", &old).await;
+    for name in ["create", "reset"] {
+        assert_eq!(action(name, &new).await, second);
+    }
+    action("delete", &new).await;
+    assert_eq!(cluster.json("branch list demo").await, before);
+}
+
+#[tokio::test]
 async fn psql_stays_on_its_branch_whatever_database_and_variables_it_is_given() {
     let (cluster, _) = demo_cluster().await;
     cluster.connect("demo/main").await.execute("create database reports").await;
