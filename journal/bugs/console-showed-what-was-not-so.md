@@ -6,7 +6,7 @@
 
 **Fix.** After 10 s, or any failure, the table is emptied and a notice says why. A branch that is younger than a fork is not its parent.
 
-**Left**, as a model's review found: an older branch that is undeleted under the parent's name, and a restore's kept branch. The API would have to give the parent's id.
+**A model's review** found that ages mislead too, so the chart now [goes by ids](console-took-an-older-namesake-for-a-parent.md).
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The leader counts the branches that have no running majority, and `SiltQuorumLost` fires on that. `SiltNoController` fires when none serves.
 
-**Left.** An acceptor that waits for a vouch counts as running, so that wait fires no alert.
+[A wait for a vouch](vouch-was-due-without-an-alert.md) was added later.
 
 **Cost.** All timelines' rows are read when the running acceptors change, and every 10 s while one is stranded.
 

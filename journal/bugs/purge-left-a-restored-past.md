@@ -26,4 +26,4 @@ that share a timeline: 0.2 would not keep the count.
 the keeper cut the past of the branch's children. A branch now also claims what its parents claim, up to one that is purged:
 `a_child_keeps_its_past_when_its_parent_is_restored_to_its_start_and_the_keeper_purged`. So a child also keeps its parent's earlier timelines through a reset, for the history window.
 
-**Open**, from a second review: a cleanup just after such a purge failed as not kept in 16 of 194 rounds, probably because two overlap. The next one works.
+A second review found that [two cleanups could collide](cleanup-failed-after-a-purge.md).

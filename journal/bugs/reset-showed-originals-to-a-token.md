@@ -16,5 +16,4 @@ a time before its first commit, as its token never could: that time meant a comm
 
 **Tests.** `a_token_s_fork_is_restored_to_a_time_before_its_first_commit`, `nobody_resets_a_token_s_fork_to_what_the_token_may_not_see`.
 
-**Open**, from a second review: a fork that was once protected counts as taken from its maker, though its password is the same.
-And a revoked token's row is gone, so a parent that was ever rewound counts as closed to it, even if that was before the token was made.
+A second review found [two more faults](protection-and-revocation-hid-a-forks-maker.md).

@@ -11,8 +11,6 @@ the successor counts as down, or if another controller has stored it as the hold
 
 **Cost.** None. The rule covers only compute hosts.
 
-**Open,** as a model's review of this fix found. A controller that restarts has forgotten the order, and the run that it hears second takes the name: at 6 of 6 restarts, that moved it
-and ended the holder's sessions. Its log then calls the thawed host the successor. Not tried: letting the catalog's run keep the name until it has had time to be heard.
-With three controllers restarted in turn, logins then failed after a minute in 4 of 5 clusters. Probably a lease stays with the run that lost the name.
+**Replaced** since, because [a controller that restarts forgets the order](restart-gave-the-name-to-a-thawed-host.md).
 
 **Tests.** `a_host_that_thaws_does_not_take_its_name_back_from_its_successor`, and those in `host_names.rs`.

@@ -13,9 +13,9 @@ const DAY = 86_400_000;
 
 // Each branch after its parent, with the row that it hangs from.
 export function arrange(branches) {
-  const births = new Map(branches.map((branch) => [branch.name, Date.parse(branch.created_at)]));
-  // A younger branch has only taken the name of the parent.
-  const hasParent = (branch) => births.get(branch.parent) <= births.get(branch.name);
+  const ids = new Map(branches.map((branch) => [branch.name, branch.id]));
+  // Another branch may have taken the name of the parent.
+  const hasParent = (branch) => ids.has(branch.parent) && ids.get(branch.parent) === branch.parent_id;
   const children = Map.groupBy(branches, (branch) => (hasParent(branch) ? branch.parent : null));
   const take = (name, parentRow) => {
     const own = children.get(name) ?? [];

@@ -18,6 +18,8 @@ use crate::rows::{AuditEntry, Key, Row, Rows};
 
 /// How long an event stays in the catalog.
 pub const ARCHIVE_AFTER: Duration = Duration::from_secs(3600);
+/// An event gets its id before it commits, so one with a lower id may appear for this long.
+const COMMITTED_WITHIN: Duration = Duration::from_secs(2);
 const EVENTS_PER_OBJECT_MAX: usize = 10_000;
 /// etcd takes 128 operations in a transaction.
 const DELETIONS_PER_TRANSACTION: usize = 100;
@@ -39,8 +41,7 @@ impl AuditLog {
         let limit = ListQuery { limit: query.limit, ..ListQuery::default() }.limit();
         let after = query.after.clone().max(query.since.map(AuditEntry::id_prefix));
         let after = after.unwrap_or_default();
-        let (prefix, start) = (AuditEntry::at(log, ""), AuditEntry::at(log, &after));
-        let mut entries = self.rows.page(&prefix, Some(&start), limit + 1).await?;
+        let mut entries = self.rows_after(log, &after, limit + 1).await?;
         entries.extend(self.archived_after(log, &after, limit + 1).await?);
 
         let mut by_id =
@@ -51,6 +52,22 @@ impl AuditLog {
                 && tenant.is_none_or(|tenant| entry.tenant == Some(tenant))
         });
         Ok(List { items: by_id.into_values().map(|entry| entry.event).collect(), next })
+    }
+
+    /// Up to `count` rows whose ids follow `after`. It waits for those that may yet commit between
+    /// them, since a reader goes on from the last.
+    async fn rows_after(&self, log: &str, after: &str, count: usize) -> Result<Vec<AuditEntry>> {
+        let (prefix, start) = (AuditEntry::at(log, ""), AuditEntry::at(log, after));
+        let read_at = Timestamp::now();
+        let first = self.rows.page(&prefix, Some(&start), count).await?;
+        let age = |entry: &AuditEntry| read_at.since(entry.event.time);
+        let Some(last) = first.last().filter(|last| age(last) < COMMITTED_WITHIN) else {
+            return Ok(first);
+        };
+        tokio::time::sleep(COMMITTED_WITHIN.saturating_sub(age(last))).await;
+        let mut entries = self.rows.page(&prefix, Some(&start), count).await?;
+        entries.retain(|entry| entry.event.id <= last.event.id);
+        Ok(entries)
     }
 
     /// At least `count` different entries whose ids follow `after`, or all that there are.

@@ -91,7 +91,7 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         memberships_changed: counter("memberships_changed", "Logs moved to other acceptors"),
         timelines_stranded: gauge(
             "timelines_stranded",
-            "Branches with no majority of their acceptors' disks running, counted by the leader",
+            "Branches with no majority of their acceptors' disks voting, counted by the leader",
         ),
         timelines_in_too_few_zones: gauge(
             "timelines_in_too_few_zones",

@@ -87,7 +87,7 @@ impl Tokens {
         let create = self.rows.transact(|transaction| async move {
             if let Some(receipt) = Receipt::find(&transaction, request).await? {
                 let id = receipt.made.unwrap_or_default().parse()?;
-                return transaction.get(&Token::at(id)).await?.ok_or_else(|| not_found(id));
+                return Token::unrevoked(&transaction, id).await?.ok_or_else(|| not_found(id));
             }
             let token = Token {
                 id: TokenId::generate(),
@@ -136,8 +136,12 @@ impl Tokens {
                 transaction.put(&token);
                 token
             } else {
-                let token = transaction.get(&Token::at(id)).await?.ok_or_else(|| not_found(id))?;
-                transaction.delete(token.key());
+                let token =
+                    Token::unrevoked(&transaction, id).await?.ok_or_else(|| not_found(id))?;
+                match token.limits.source {
+                    Some(_) => transaction.put(&Token { is_revoked: true, ..token.clone() }),
+                    None => transaction.delete(token.key()),
+                }
                 token
             };
             audit(request, "token.revoke", &token).record(&transaction);

@@ -11,11 +11,15 @@ use super::{At, Timestamp};
 pub struct Branch {
     pub tenant: String,
     pub name: String,
+    /// Tells it from other branches that have had its name. Silt 0.2 does not give it.
+    pub id: Option<String>,
     /// The history that the name points at. Reset and restore change it.
     #[schema(value_type = String)]
     pub timeline: TimelineId,
     /// The branch that it was forked from, which may since have been deleted.
     pub parent: Option<String>,
+    /// The `id` of that branch.
+    pub parent_id: Option<String>,
     /// Where it left its parent.
     #[schema(value_type = String)]
     pub forked_at: Lsn,

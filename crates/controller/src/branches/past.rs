@@ -136,12 +136,18 @@ impl Branches {
         at: Option<At>,
     ) -> Result<(Point, Eras)> {
         let (point, eras) = self.fork_point(transaction, caller, branch, timeline, at).await?;
-        if let Some(maker) = caller.other_maker(transaction, fork).await?
-            && maker.require_right_to_read(branch, timeline, point.position).is_err()
-        {
+        let Some(maker) = caller.other_maker(transaction, fork).await? else {
+            return Ok((point, eras));
+        };
+        // Protection takes a fork from its maker, but not the URL that this has fetched.
+        let mut unprotected = branch.clone();
+        unprotected.safeguards.was_protected = false;
+        if maker.require_right_to_read(&unprotected, timeline, point.position).is_err() {
+            let first =
+                if fork.safeguards.was_protected { "" } else { "revoke that token and then " };
             return Err(Error::conflict(format_args!(
                 "the token {} made {}, and may not see that state of {}: make a new fork, or \
-                 revoke that token and then rotate this fork's password",
+                 {first}rotate this fork's password",
                 maker.token, fork.name, branch.name
             )));
         }

@@ -29,8 +29,12 @@ impl Branches {
             let task = Work::EndSessions(branch.timeline_ref(), old.clone()).backstop();
             transaction.put(&task);
             let mut branch = Branch { salt: rand::random(), ..branch };
+            // A maker that cannot fetch the new password has no more to do with the branch.
             if let Some(maker) = branch.safeguards.made_by
-                && transaction.get(&Token::at(maker)).await?.is_none_or(|it| it.has_expired())
+                && (branch.safeguards.was_protected
+                    || Token::unrevoked(&transaction, maker)
+                        .await?
+                        .is_none_or(|it| it.has_expired()))
             {
                 branch.safeguards.made_by = None;
             }

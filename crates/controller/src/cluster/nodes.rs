@@ -99,13 +99,18 @@ impl Nodes {
             return Err(Error::conflict(format_args!("{} is a {}", other.name, other.role)));
         }
         if let Some(holder) = roster.get(heartbeat.name).filter(|it| it.row.role == Role::Compute) {
-            self.host_names.lock().claim(holder, heartbeat.boot)?;
+            self.host_names.lock().claim(holder, heartbeat.boot, &heartbeat.address)?;
         }
         let row = rows::Node::heard(before, heartbeat, Timestamp::now());
         let news = (before != Some(&row)).then(|| entry(&row));
         let left = before.and_then(rows::Node::member).filter(|it| Some(*it) != row.member());
-        if roster.get(heartbeat.name).is_some_and(Known::is_silent) {
+        let has_moved = before.is_some_and(|before| before.address != row.address);
+        if has_moved || roster.get(heartbeat.name).is_some_and(Known::is_silent) {
             self.dialer.reconnect(heartbeat.name);
+        }
+        // Under the roster's lock, or `learn` could take an older row for a later one.
+        if news.is_some() {
+            self.unsaved.lock().insert(heartbeat.name);
         }
         roster.hear(row, heartbeat);
         drop(roster);
@@ -114,7 +119,6 @@ impl Nodes {
         }
         if let Some(news) = news {
             self.dialer.directory().learn([news]);
-            self.unsaved.lock().insert(heartbeat.name);
             self.news.notify_one();
         }
         Ok(())
@@ -341,7 +345,9 @@ impl Nodes {
     /// Takes in the catalog's rows.
     pub fn learn(&self, stored: Vec<rows::Node>) {
         let mut roster = self.roster();
-        self.host_names.lock().learn(stored.iter().map(|row| (row.name, row.boot)));
+        let is_saved = |name| !self.unsaved.lock().contains(&name);
+        let runs = stored.iter().map(|row| (row.name, is_saved(row.name).then_some(row.boot)));
+        self.host_names.lock().learn(runs);
         stored.into_iter().for_each(|row| roster.learn(row));
         let entries = Vec::from_iter(roster.all().map(|known| entry(&known.row)));
         drop(roster);

@@ -116,8 +116,16 @@ impl History {
         {
             return Ok(timeline.abandoned.map(|it| it.after));
         }
-        let next_commit = self.first_commit(timeline, last_pin, known.after).await?;
-        let next_commit = next_commit.unwrap_or(known.next_commit);
+        let next_commit = match self.first_commit(timeline, last_pin, known.after).await {
+            Ok(first) => first.unwrap_or(known.next_commit),
+            // Another cleanup may have given up what was searched. It has then recorded that before.
+            Err(error) => {
+                let now = self.rows.get(&timeline.key()).await?.and_then(|row| row.abandoned);
+                let abandoned = Some(now.filter(|it| it.after < known.after).ok_or(error)?);
+                let timeline = Timeline { abandoned, ..timeline.clone() };
+                return Box::pin(self.abandon_after(&timeline, last_pin, end)).await;
+            }
+        };
         let record = self.rows.transact(|transaction| async move {
             let row = row_of(&transaction, timeline.reference()).await?;
             if row.abandoned.is_none_or(|it| it.after > last_pin) {

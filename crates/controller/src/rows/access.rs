@@ -19,6 +19,8 @@ const REFUSAL_BYTES_MAX: usize = 500;
 /// A token is good while its row is there and not revoked. The first operator's token, which is
 /// made before there is a catalog, needs no row and gets one only to be revoked. Each signing key
 /// has such a token, and that row revokes those of the keys from up to its `created_at`.
+///
+/// A revoked token that has a source keeps its row, which says what the URLs of its forks may show.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Token {
     pub id: TokenId,
@@ -57,6 +59,10 @@ impl Token {
             }
             _ => Err(Error::denied("the token was revoked")),
         }
+    }
+
+    pub async fn unrevoked(transaction: &Transaction, id: TokenId) -> Result<Option<Self>> {
+        Ok(transaction.get(&Self::at(id)).await?.filter(|token| !token.is_revoked))
     }
 
     pub fn has_expired(&self) -> bool {
@@ -124,7 +130,7 @@ impl Caller {
             None => Source::surely_had_by_maker_of(branch),
         };
         let maker = Self { token, tenant, is_forks_only: true, source, ..self };
-        Ok((source.is_some() && maker.require_access(branch).is_ok()).then_some(maker))
+        Ok(source.and(Some(maker)))
     }
 
     pub fn require_operator(self) -> Result<()> {

@@ -21,7 +21,7 @@ impl Source {
         Self { branch: branch.id, rewinds: branch.rewinds, timeline, head }
     }
 
-    /// For a revoked token, whose row is gone: the fork's parent, as long as that was never rewound.
+    /// For a token whose row Silt 0.2 has deleted: the fork's parent, if that was never rewound.
     pub(super) fn surely_had_by_maker_of(fork: &Branch) -> Option<Self> {
         let &(branch, _) = fork.parent.as_ref()?;
         Some(Self { branch, rewinds: 0, timeline: fork.timeline, head: fork.forked_at })

@@ -1,6 +1,7 @@
 //! The races that the catalog's transactions order, each played out step by step on a controller
 //! that has no other node to talk to.
 
+mod alerts;
 mod clocks;
 mod confirmations;
 mod damaged_member;
@@ -8,6 +9,7 @@ mod disks;
 mod faulty_store;
 mod fixture;
 mod half_working;
+mod host_names;
 mod imports;
 mod interruptions;
 mod later_branches;

@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use silt_api::{AuditQuery, CreateBranch, FIRST_BRANCH, Timestamp, UpdateTenant};
-use silt_base::{ComputeId, ErrorKind};
+use silt_base::{ComputeId, ErrorKind, Lsn};
 use silt_wire::protocol::control::Service;
 use silt_wire::{Access, Principal, Role};
 
 use super::fixture::{Fixture, kind};
 use crate::branches::{BranchPath, record_rescue};
 use crate::history;
-use crate::rows::{AuditEntry, Branch, Caller, Key, Policy, RequestId, Sanitized, Source, Tenant};
+use crate::rows::{
+    Abandoned, AuditEntry, Branch, Caller, Key, Policy, RequestId, Sanitized, Source, Tenant,
+    Timeline,
+};
 
 fn request() -> RequestId {
     RequestId::new(rand::random())
@@ -135,4 +138,32 @@ async fn a_rescue_ends_the_tokens_for_its_branch() {
     let rescue = |it| async move { record_rescue(&it, main, Some(FIRST_BRANCH)).await };
     controller.rows.transact(rescue).await.unwrap();
     ci.require_right_to_read(&branch().await, main, main.start).unwrap_err();
+}
+
+#[tokio::test]
+async fn a_page_of_the_audit_log_waits_for_an_earlier_event_that_commits_later() {
+    let fixture = Fixture::new().await;
+    let slow = fixture.tenant.audit(request(), "slow");
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    let mut quick = fixture.tenant.audit(request(), "quick");
+    // It stays young, however slow this test is.
+    quick.event.time = Timestamp::now() + Duration::from_secs(600);
+    fixture.put(&quick).await;
+    let (log, query) = (&fixture.controller.audit_log, AuditQuery::default());
+    let mut page = std::pin::pin!(log.page("shop", None, &query));
+    tokio::time::timeout(Duration::from_millis(200), &mut page).await.unwrap_err();
+    fixture.put(&slow).await;
+    let page = page.await.unwrap();
+    let actions = Vec::from_iter(page.items.into_iter().map(|event| event.action));
+    assert_eq!(actions, ["tenant.create", "slow", "quick"]);
+}
+
+#[tokio::test]
+async fn a_cleanup_does_not_fail_for_an_end_that_another_has_just_given_up() {
+    let fixture = Fixture::new().await;
+    let (stale, after) = (Timeline { is_ended: true, ..fixture.main.clone() }, Lsn(150));
+    let abandoned = Some(Abandoned { after, next_commit: Lsn(180) });
+    fixture.put(&Timeline { abandoned, ..stale.clone() }).await;
+    let last_kept = fixture.controller.history.abandon_after(&stale, after, Lsn(200)).await;
+    assert_eq!(last_kept, Ok(Some(after)));
 }

@@ -1,4 +1,4 @@
-//! Counts the timelines that wait for a rescue, for the alerts.
+//! Counts the timelines that wait for a rescue or a vouch, for the alerts.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use crate::rows::{Key, Timeline};
 const COUNT_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Rescuer {
-    /// Reads the timelines only while some are stranded, or when other acceptors run than before.
+    /// Reads the timelines only while some are stranded, or when other acceptors run or wait than before.
     pub async fn keep_counting(&self) {
         let mut enough = None;
         loop {
@@ -32,15 +32,21 @@ impl Rescuer {
         }
     }
 
-    fn running_members(&self) -> Vec<Member> {
+    /// Each with the peers that it waits for.
+    fn running_members(&self) -> Vec<(Member, Vec<Member>)> {
         let roster = self.nodes.roster();
         let disks = roster.of(Role::Acceptor).filter_map(|node| roster.view(node.row.name)?.disk);
-        disks.filter(|member| is_running(&*roster, *member)).collect()
+        let running = disks.filter(|member| is_running(&*roster, *member));
+        running.filter_map(|it| Some((it, roster.get(it.node)?.status.awaited.clone()))).collect()
     }
 
-    async fn count_stranded(&self) -> Result<i64> {
+    pub async fn count_stranded(&self) -> Result<i64> {
+        let is_stalled = |timeline: &Timeline| {
+            let membership = timeline.membership.as_ref();
+            membership.is_some_and(|it| self.nodes.roster().explain_stall(it).is_some())
+        };
         let waits =
-            |timeline: Timeline| i64::from(!timeline.is_ended && self.is_stranded(&timeline));
+            |it: Timeline| i64::from(!it.is_ended && (self.is_stranded(&it) || is_stalled(&it)));
         let timelines = self.rows.scan(Key::<Timeline>::all()).map_ok(waits);
         timelines.try_fold(0, |sum, one| std::future::ready(Ok(sum + one))).await
     }

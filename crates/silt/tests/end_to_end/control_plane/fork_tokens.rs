@@ -203,6 +203,41 @@ async fn nobody_resets_a_token_s_fork_to_what_the_token_may_not_see() {
     assert_fails(replaced, silt_base::ErrorKind::Conflict, "may not see");
     shop.cluster.silt("branch rotate-password shop/pr").await;
     shop.api.reset_branch("shop", "pr").await.unwrap();
+
+    // This token is younger than the reset of `masked`, which its revocation must not forget.
+    let token = shop.cluster.json("token create --tenant shop --forks-only --from masked").await;
+    let (ci, id) = (shop.api.with_token(token["secret"].as_str()), token["id"].as_str().unwrap());
+    ci.create_branch("shop", &CreateBranch::fork("later", "masked")).await.unwrap();
+    shop.api.revoke_token(id).await.unwrap();
+    assert_fails(ci.branch("shop", "later").await, Denied, "revoked");
+    assert_fails(shop.api.revoke_token(id).await, silt_base::ErrorKind::NotFound, "no token");
+    assert!(!shop.cluster.silt("token list").await.contains(id));
+    shop.api.reset_branch("shop", "later").await.unwrap();
+    shop.api.reset_branch("shop", "masked").await.unwrap();
+    let reset = shop.api.reset_branch("shop", "later").await;
+    assert_fails(reset, silt_base::ErrorKind::Conflict, "may not see");
+}
+
+#[tokio::test]
+async fn a_token_s_url_counts_after_its_fork_is_protected_until_the_password_is_rotated() {
+    let shop = Shop::start().await;
+    shop.fork("masked", "main", None).await.unwrap();
+    let ci = shop.api.with_token(Some(&shop.token("--forks-only --from masked").await));
+    let fork = ci.create_branch("shop", &CreateBranch::fork("pr", "masked")).await.unwrap();
+    let parent = shop.api.branch("shop", "masked").await.unwrap();
+    assert_eq!(fork.parent_id.unwrap(), parent.id.unwrap());
+    // The token can still fetch this password.
+    shop.cluster.silt("branch rotate-password shop/pr").await;
+    shop.cluster.silt("branch protect shop/pr").await;
+    shop.cluster.silt(&format!("branch restore shop/pr --at {}", fork.forked_at)).await;
+    shop.cluster.silt("branch unprotect shop/pr").await;
+    shop.api.reset_branch("shop", "pr").await.unwrap();
+    shop.api.reset_branch("shop", "masked").await.unwrap();
+    let reset = shop.api.reset_branch("shop", "pr").await;
+    assert_fails(reset, silt_base::ErrorKind::Conflict, "may not see");
+    shop.cluster.silt("branch rotate-password shop/pr").await;
+    shop.api.reset_branch("shop", "pr").await.unwrap();
+    assert_eq!(ci.branch("shop", "pr").await.unwrap().url, None);
 }
 
 #[tokio::test]

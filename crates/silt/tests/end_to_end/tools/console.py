@@ -121,10 +121,13 @@ with Chrome(options=options, service=Service(shutil.which("chromedriver"))) as b
     assert not [entry for entry in browser.get_log("browser") if "NaN" in entry["message"]]
     draw_namesakes = """
         const { arrange } = await import(new URL("chart.js", document.querySelector("script[src]").src));
-        const branch = (name, parent, day) => ({ name, parent, created_at: `2020-01-${day}`, moment: `2020-01-${day}` });
-        return arrange([branch("fork", "parent", 10), branch("parent", null, 20)]).map((row) => row.parentRow);
+        const born = (day) => ({ created_at: `2020-01-${day}`, moment: `2020-01-${day}` });
+        const fork = { name: "fork", id: "f", parent: "parent", parent_id: "p", ...born(15) };
+        return arrange([fork, { name: "parent", id: arguments[0], ...born(arguments[1]) }]).map((row) => row.parentRow);
     """
-    assert browser.execute_script(draw_namesakes) == [None, None], "a fork hangs from a namesake of its parent"
+    for day in 10, 20:
+        assert browser.execute_script(draw_namesakes, "n", day) == [None, None], "a fork hangs from a namesake"
+    assert browser.execute_script(draw_namesakes, "p", 10) == [None, 0], "a fork does not hang from its parent"
     hang = "window.fetch = (_, { signal }) => new Promise((_, fail) => signal?.addEventListener('abort', fail))"
     browser.execute_script(hang)
     until(lambda: "does not answer" in the("#notice").text and "acceptor-3" not in text())
