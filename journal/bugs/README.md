@@ -248,6 +248,14 @@ of the correctness review by their harm. A new file needs no line here.
 - [Acceptors full of different tails could not repair each other](full-of-different-tails.md)
 - [An acceptor whose journal thread was stuck counted as healthy](stuck-journal-is-healthy.md)
 - [A reboot beside a lost disk stops commits until an operator vouches](reboot-beside-a-lost-disk.md) (open)
+- [A slow disk goes unnoticed](slow-disk-goes-unnoticed.md) (open)
+- [A controller of 0.2 calls a branch missing in a purge by id](purge-by-id-through-0.2.md) (open)
+- [A host on a few idle cores paces its starts](confined-host-paces-its-starts.md) (open)
+- [A tenant passes its storage limit between uploads](storage-limit-counts-only-uploads.md) (open)
+- [A table that is dropped after a restore is never freed](restore-pins-a-dropped-table.md) (open)
+- [`pg_prewarm` by reading fails on a sound table](prewarm-fails-after-an-eviction.md) (open)
+- [A moved shard counts as a standby on its new owner](new-owner-stays-a-standby.md) (open)
+- [Large tenants, Amazon's S3 and restores on newer etcd are not tested](what-is-not-tested.md) (open)
 
 ## Faults of the checks
 

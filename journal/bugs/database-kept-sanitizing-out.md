@@ -17,3 +17,4 @@ The test is `a_fork_that_fails_a_first_run_is_closed_with_the_past`.
 
 **Left open.** Until an operator runs the command, the ways stay. To refuse forks' logins until then would stop every such tenant's CI at an upgrade.
 To run it unasked would end production's sessions, and drop its event triggers.
+No script shows that yet. In the recorded cluster of 0.1, `app` was refused `pg_execute_server_program`, and no recording has an imported tenant.

@@ -25,6 +25,8 @@ Dividing the memory among all possible processes would leave each too little.
 ## What is left
 
 - A shell has all that it takes between two looks.
+- With only Landlock, computes that run as the host's user share half of its limit on processes. A shell that takes them fails other tenants' logins until the host's looks end it,
+  or for as long as it likes if that half is under 5,120. [A script](../../scripts/open-bugs/shell_takes_the_processes_of_its_user.py) shows the latter. No fix was tried.
 - No file of `/proc` counts shared memory that is in no page table, the buffers of pipes and sockets, or a nameless file that is only mapped. When memory runs out, the kernel takes forks first.
 - Root in a container may not see another user's descriptors or page tables. It misses nameless files, and counts only the largest process's shared memory.
 - Before Linux 6.12, Landlock does not confine signals. Seccomp cannot tell whose process an id names, and Postgres needs `kill`.
