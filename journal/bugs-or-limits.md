@@ -47,6 +47,9 @@ These were described only as limits or as design. This review tried no fix.
 | A stop forgets free space in indexes other than B-trees | a stop keeps what a clean shutdown keeps | saving those free-space maps |
 | A branch's first writer puts one object | a brief branch costs no upload | another way for a restored catalog to learn that it was written |
 
+The fork at an old LSN was not reproduced in one try: with S3 stopped, and page servers that had restarted on empty disks and served one write, a fork at an uploaded LSN succeeded.
+Its branch had only a few MB.
+
 ## What is design
 
 Each of these is promised in its own right.

@@ -14,6 +14,7 @@ object storage has shown no such mark. Until then it needs them all.
 
 **Cost.** A vouch fails while object storage takes no writes. A restart waits if a peer, the controllers and object storage are all away. Each start makes one more request to object storage.
 
-**Left open.** A vouch that an acceptor of 0.2 took has left no object.
+**Left open.** A vouch that an acceptor of 0.2 took has left no object. That was not reproduced: three runs on a real cluster deleted the object to imitate 0.2, and resumed a paused, deposed compute.
+Each time its session ended; in the last, its log shows that it had learned of the new term. A compute that is cut off, and 0.2 itself, were not tried.
 
 **Test.** `places::a_disk_left_at_home_does_not_count_after_a_vouch_elsewhere` in the acceptor's `sockets`. The simulation has no vouch.
