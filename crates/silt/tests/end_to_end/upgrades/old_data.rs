@@ -38,6 +38,7 @@ releases!(
     from_version_3: "version-3",
     from_version_4: "version-4",
     from_version_5: "version-5",
+    from_version_6: "version-6",
 );
 
 #[test]
