@@ -116,7 +116,7 @@ impl Controller {
         ));
         let logins = Arc::new(shared.logins(&node, options));
         let uploader = Arc::new(shared.uploader());
-        let version = Arc::new(VersionKeeper::new(shared.rows.clone()));
+        let version = Arc::new(VersionKeeper::new(shared.rows.clone(), shared.objects.clone()));
         Self {
             admission: Admission::new(options.requests_max),
             tokens: Tokens {

@@ -15,6 +15,7 @@
 //! |---|---|---|
 //! | `cluster`, `catalog-editions/` | which catalog the store belongs to | controllers |
 //! | `catalog-snapshots/` | backups of the catalog | controllers |
+//! | `cluster-versions/<version>` | nothing: an upgrade to that version was finished | controllers |
 //! | `conditional-put-probe` | nothing: creating it again must fail | controllers |
 //! | `listing-order-probes/` | nothing: they show whether S3 lists by name | a node that misses them |
 //! | `write-probe` | nothing: it shows that puts work again | a node whose put has failed |

@@ -6,9 +6,10 @@ use silt_consensus::old_catalog::{generation_floor, skip_past};
 use silt_objects::Objects;
 
 use super::deadlines;
+use crate::migrations::reached;
 use crate::rows::{
     Appointment, DeletionHold, Edition, Key, LostEdition, Owners, Raises, Row, Rows, Ticket,
-    Timeline, Transaction, Work,
+    Timeline, Transaction, Version, Work,
 };
 
 const ROWS_AT_ONCE: usize = 32;
@@ -24,12 +25,19 @@ pub struct CatalogRestore {
 }
 
 impl CatalogRestore {
-    /// Generations that the lost catalog gave out are passed over.
+    /// Generations that the lost catalog gave out are passed over, and an upgrade that it finished stays so.
     ///
     /// Any timeline may have had a first writer or other acceptors since, so each is doubted until
     /// [`crate::cluster::WalSearch`] has found its WAL.
     pub async fn run(&self) -> Result<()> {
         tracing::warn!(edition = self.lost, "going on with an old catalog, as told");
+        if let Some(reached) = reached::newest(&self.objects).await? {
+            reached.check_within(&silt_wire::release::cluster_versions())?;
+            let keep_finished = self.rewrite(|transaction, stored: Version| {
+                transaction.put(&Version { cluster: stored.cluster.max(reached), ..stored });
+            });
+            keep_finished.await?;
+        }
         self.adopt_all().await?;
         let floor = generation_floor(self.lost);
         let skip = self.rewrite(|transaction, mut owners: Owners| {

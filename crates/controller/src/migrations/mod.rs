@@ -4,6 +4,7 @@
 //! has returned, so it must be safe to run again after a crash, and on two controllers at once, one
 //! of which may already be serving. A new cluster starts with every step recorded.
 
+pub mod reached;
 pub mod readiness;
 mod version;
 

@@ -4,21 +4,23 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_base::{ClusterVersion, Error, Result};
+use silt_base::{ClusterVersion, Context, Error, Result};
+use silt_objects::Objects;
 
-use super::{has_steps_due, missing};
+use super::{has_steps_due, missing, reached};
 use crate::rows::{AuditEntry, Key, Node, Rows, Version};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct VersionKeeper {
     rows: Rows,
+    objects: Objects,
     last_read: Mutex<Option<ClusterVersion>>,
 }
 
 impl VersionKeeper {
-    pub fn new(rows: Rows) -> Self {
-        Self { rows, last_read: Mutex::default() }
+    pub fn new(rows: Rows, objects: Objects) -> Self {
+        Self { rows, objects, last_read: Mutex::default() }
     }
 
     /// It may be a moment behind the catalog, which only delays a new format.
@@ -42,7 +44,7 @@ impl VersionKeeper {
         Ok(self.note(read.await?.cluster))
     }
 
-    /// Raises the version to `wanted`. Does nothing if it is there already.
+    /// Raises the version to `wanted`, unless it is there already, and records it in object storage.
     ///
     /// A node that is down counts too, since it may come back. One that starts with an older program
     /// just before the commit is told the version with its next heartbeat, and exits.
@@ -74,7 +76,10 @@ impl VersionKeeper {
             audit.clone().record(&transaction);
             Ok(())
         });
-        raise.await.map(|()| _ = self.note(wanted))
+        raise.await?;
+        self.note(wanted);
+        let record = reached::record(&self.objects, wanted).await;
+        record.context(format_args!("version {wanted} is in effect, but not yet in object storage"))
     }
 
     fn note(&self, version: ClusterVersion) -> ClusterVersion {

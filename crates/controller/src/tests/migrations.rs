@@ -344,6 +344,22 @@ async fn the_version_rises_only_when_asked_once_every_node_supports_it_and_its_s
 }
 
 #[tokio::test]
+async fn a_restored_catalog_neither_finishes_an_upgrade_nor_undoes_one() {
+    let (oldest, newest) = ClusterVersion::SUPPORTED.into_inner();
+    for expected in [oldest, newest] {
+        let fixture = Fixture::new().await;
+        let stored = fixture.controller.rows.get(&Key::<Version>::all()).await.unwrap().unwrap();
+        fixture.put(&Version { cluster: oldest, ..stored }).await;
+        let backup = fixture.back_up().await;
+        if expected == newest {
+            let audit = crate::rows::AuditEntry::new(None, "upgrade.finish", newest);
+            fixture.controller.version.raise(newest, &audit).await.unwrap();
+        }
+        assert_eq!(fixture.accept(&backup).await.version.read().await, Ok(expected));
+    }
+}
+
+#[tokio::test]
 async fn a_node_learns_from_its_heartbeats_that_the_cluster_is_too_new_for_it() {
     let (fixture, dir) = (Fixture::new().await, TempDir::new().unwrap());
     let controller = Arc::new(fixture.another_controller());
