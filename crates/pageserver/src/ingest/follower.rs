@@ -98,7 +98,9 @@ impl<'a> Follower<'a> {
                 reader = self.reader(membership.borrow_and_update().clone(), decoder.position())?;
             }
             self.pause = PAUSE_MIN;
-            *self.feed.obstacle.lock() = None;
+            if self.feed.obstacle.lock().take().is_some() {
+                self.last_needed = Instant::now();
+            }
             if self.is_dormant() {
                 self.until_needed().await;
             } else if decoder.position() >= reader.known_commit() && self.feed.wanted() == Lsn::ZERO
@@ -160,9 +162,14 @@ impl<'a> Follower<'a> {
             _ => return Err(error),
         };
         tracing::debug!(timeline = %layers.name().timeline, %obstacle, "ingest is held up");
+        // A writer announces its commits once, so only the acceptors' answer shows a quiet log.
+        let may_miss_log = obstacle.is_retryable() && self.feed.membership.borrow().is_some();
         *self.feed.obstacle.lock() = Some(obstacle);
         if self.is_dormant() {
-            self.until_needed().await;
+            tokio::select! {
+                () = self.until_needed() => {}
+                () = tokio::time::sleep(QUIET_MAX), if may_miss_log => {}
+            }
             if self.turn_to_poll.is_none() {
                 return Ok(());
             }

@@ -125,3 +125,30 @@ async fn commit_after_a_quiet_time(builder: Builder, is_killed: bool) {
     let head = cluster.lsn("shop/main").await;
     until("it is ingested", async || server.ingested(main()).await.unwrap() >= Some(head)).await;
 }
+
+#[tokio::test]
+async fn a_follower_that_reaches_no_acceptor_does_not_sleep_through_a_commit() {
+    const ACCEPTORS: [&str; 3] = ["acceptor-1", "acceptor-2", "acceptor-3"];
+    let builder = without_host_cache().arguments("--pageservers 1");
+    let builder = builder.setting("SILT_PLANTED_BUG", "writers-are-silent");
+    let cluster = &builder.setting("SILT_LOG_UPLOAD_AGE", "1h").start().await;
+    cluster.create_tenant("shop").await.execute("create table marks ()").await;
+    let controller = Credentials::of_controller(cluster, "shop").await;
+    let server = controller.server(SERVERS[0]);
+    let main = || Subject { lineage: Some(controller.lineage.clone()), shard: 0 };
+    let session = cluster.connect("shop/main").await;
+    session.execute("insert into marks default values").await;
+    server.ingest(main(), cluster.lsn("shop/main").await, PATIENCE).await.unwrap();
+    tokio::time::sleep(QUIET).await;
+    session.execute("insert into marks default values").await;
+    let head = cluster.lsn("shop/main").await;
+
+    join_all(ACCEPTORS.map(|node| cluster.kill_node(node))).await;
+    // It wakes the follower once, as a writer would.
+    server.ingest(main(), head, Duration::from_millis(100)).await.ok();
+    tokio::time::sleep(2 * QUIET).await;
+    for node in ACCEPTORS {
+        cluster.start_node(node).await;
+    }
+    until("it is ingested", async || server.ingested(main()).await.unwrap() >= Some(head)).await;
+}
