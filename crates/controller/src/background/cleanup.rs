@@ -23,7 +23,7 @@ use crate::bootstrap::DeletionGate;
 use crate::cluster::Shards;
 use crate::computes::Computes;
 use crate::history::{self, History, window};
-use crate::rows::{Milestone, Milestones, Pin, Rows, Timeline, TimelineRef, Uploads};
+use crate::rows::{Milestone, Milestones, Pin, Rows, Timeline, TimelineRef, Uploads, WriteOff};
 
 const PINS_PER_PAGE: usize = 1000;
 const WRITES_AT_ONCE: usize = 64;
@@ -130,9 +130,11 @@ impl Cleaner {
         let horizon = self.horizon_for(timeline, uploads, edge).await?;
         let at = edge.min(uploads.advanced_at);
         let aged = (horizon > timeline.horizon).then_some(Milestone { uploaded: horizon, at });
+        // Acceptors that return after a rescue may have commits that go on from the last state.
+        let is_final = is_finished && self.rows.get(&WriteOff::at(timeline.id)).await?.is_none();
         let wanted = match horizon {
             // After a restore the last state is read only by the branch that keeps it, with a pin.
-            wanted if is_finished && wanted >= uploaded => Lsn::MAX,
+            wanted if is_final && wanted >= uploaded => Lsn::MAX,
             wanted => wanted,
         };
         Ok(match self.raise_horizon(timeline.reference(), wanted, aged).await? {

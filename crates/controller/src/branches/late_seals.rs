@@ -2,13 +2,15 @@
 
 use std::future::ready;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use silt_base::{Error, ErrorKind, Member, Result};
 use silt_consensus::TimelineState;
 
 use super::{Branches, new_branch, put_branch};
 use crate::history::{self, Point};
-use crate::rows::{AuditEntry, Branch, Eras, Pin, Row, Tenant, Timeline, TimelineRef, WriteOff};
+use crate::rows::{
+    AuditEntry, Branch, DeletedBranch, Eras, Pin, Row, Tenant, Timeline, TimelineRef, WriteOff,
+};
 
 impl Branches {
     /// Performs a [`crate::rows::Work::Seal`].
@@ -65,18 +67,12 @@ impl Branches {
         if end.position <= write_off.tail_end.unwrap_or(write_off.end) {
             return Ok(());
         }
-        // There is none if it has been deleted or reset since, or got those commits after all.
-        let forks = self.rows.all(Pin::on_position(rescued.id, write_off.end)).await?;
-        let was_rescued = |it: &Branch| {
-            ready(it.rescues > 0 && forks.iter().any(|pin| pin.holder.0 == it.timeline.0))
-        };
-        let mut sources = self.rows.scan(Branch::of(rescued.tenant.id)).try_filter(was_rescued);
-        let Some(source) = &sources.try_next().await? else { return Ok(()) };
+        let Some(source) = &self.continuation_of(rescued, write_off).await? else { return Ok(()) };
         let name = &format!("late-{}", rescued.id);
         let keep = self.rows.transact(|transaction| async move {
             let is_as_seen = |it: Branch| it.timeline == source.timeline && it.change.is_none();
             if !transaction.get(&source.key()).await?.is_some_and(is_as_seen) {
-                return Err(Error::busy("the rescued branch is being changed"));
+                return Err(Error::busy("the rescued branch is deleted, or is being changed"));
             }
             let is_alive = |it: Tenant| it.facts.id == source.tenant && !it.is_being_deleted;
             if !transaction.get(&Tenant::at(&rescued.tenant.name)).await?.is_some_and(is_alive) {
@@ -103,5 +99,33 @@ impl Branches {
             Ok(())
         });
         keep.await
+    }
+
+    /// The branch that went on from where the rescue ended `rescued`. There is none if it has been
+    /// purged or reset since, or got the late commits after all.
+    async fn continuation_of(
+        &self,
+        rescued: &Timeline,
+        write_off: WriteOff,
+    ) -> Result<Option<Branch>> {
+        let forks = self.rows.all(Pin::on_position(rescued.id, write_off.end)).await?;
+        let is_fork = |it: &Timeline| forks.iter().any(|pin| pin.holder.0 == it.id.0);
+        let tenant = rescued.tenant.id;
+        let named = || self.rows.scan(Branch::of(tenant));
+        let deleted = self.rows.scan(DeletedBranch::starting(tenant, "")).map_ok(|it| it.branch);
+        // Again at the end, for one that is undeleted meanwhile.
+        let all = named().chain(deleted).chain(named());
+        let mut candidates = all.try_filter(|it| ready(it.rescues > 0));
+        while let Some(branch) = candidates.try_next().await? {
+            let key = Timeline::at(TimelineRef { tenant, id: branch.timeline });
+            let Some(timeline) = self.rows.get(&key).await? else {
+                return Err(Error::busy("a rescued branch is being changed"));
+            };
+            let ancestry = self.history.ancestry(&timeline).await.map_err(Error::busy)?;
+            if ancestry.timelines().iter().any(is_fork) {
+                return Ok(Some(branch));
+            }
+        }
+        Ok(None)
     }
 }

@@ -145,15 +145,20 @@ async fn restore_a_catalog_from_before(rescue: impl AsyncFnOnce(&Cluster)) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn commits_on_acceptors_that_return_after_a_rescue_get_a_branch_of_their_own() {
-    rescue_before_acceptors_return(0).await;
+    rescue_before_acceptors_return(0, false).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn so_do_those_on_one_that_returns_to_the_survivor() {
-    rescue_before_acceptors_return(1).await;
+    rescue_before_acceptors_return(1, false).await;
 }
 
-async fn rescue_before_acceptors_return(disks_lost: usize) {
+#[tokio::test(flavor = "multi_thread")]
+async fn so_do_those_of_a_branch_that_was_deleted_and_undeleted_since() {
+    rescue_before_acceptors_return(0, true).await;
+}
+
+async fn rescue_before_acceptors_return(disks_lost: usize, is_undeleted: bool) {
     const AWAY: [&str; 2] = ["acceptor-1", "acceptor-2"];
     let cluster = shop().await;
     cluster.kill_node(SURVIVOR).await;
@@ -174,6 +179,12 @@ async fn rescue_before_acceptors_return(disks_lost: usize) {
     }
     until("it is stranded", async || cluster.silt("rescue").await.contains("shop/main")).await;
     cluster.silt(&format!("rescue shop/main --accept-loss --switched-off {}", off.join(","))).await;
+    if is_undeleted {
+        cluster.connect("shop/main").await.execute("CREATE TABLE since ()").await;
+        for verb in ["unprotect", "delete", "undelete"] {
+            cluster.silt(&format!("branch {verb} shop/main")).await;
+        }
+    }
     // So that the task which waits for them has run.
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
 
