@@ -174,7 +174,10 @@ impl Branches {
                 transaction.prefetch(from.key()),
             )?;
             match (receipt, existing) {
-                (Some(_), made) => {
+                (Some(receipt), named) => {
+                    // Silt 0.2 did not note which branch it made.
+                    let is_it = |it: &Branch| receipt.made.is_none_or(|id| id == it.id.to_string());
+                    let made = named.filter(is_it);
                     return Ok((made.ok_or_else(|| path.not_found())?, None, None, None));
                 }
                 (None, Some(_)) => return Err(taken(path)),
@@ -218,7 +221,8 @@ impl Branches {
             branch.safeguards.is_by_forks_only = request.caller.is_forks_only;
             branch.safeguards.made_by = request.caller.source.and(Some(request.caller.token));
             put_branch(&transaction, &branch);
-            transaction.put(&Receipt::new(request));
+            transaction
+                .put(&Receipt { made: Some(branch.id.to_string()), ..Receipt::new(request) });
             let detail = format_args!("from {} at {}", from.name, point.position);
             path.audit(request, "branch.create").with_detail(detail).record(&transaction);
             // Has the row remembered, for the wake or the deletion that follows.

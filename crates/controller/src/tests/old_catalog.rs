@@ -348,3 +348,16 @@ async fn an_old_catalog_frees_the_space_only_of_timelines_that_it_has_made_itsel
     assert_eq!(kind(deletions.pass_for(&fixture.main).await), Some(ErrorKind::Busy));
     assert_eq!(kind(deletions.pass_for(&fixture.main.child(START)).await), None);
 }
+
+#[tokio::test]
+async fn a_repeated_fork_is_not_answered_with_a_later_namesake() {
+    let fixture = Fixture::new().await;
+    let (branches, tenant) = (&fixture.controller.branches, &fixture.tenant);
+    let fork = CreateBranch::fork("work", "main");
+    let create = async |request| branches.create(tenant, &fork, RequestId::new(request)).await;
+    let first = create(2).await.unwrap();
+    assert_eq!(create(2).await.unwrap().id, first.id);
+
+    fixture.put(&crate::rows::Branch { id: crate::rows::BranchId::generate(), ..first }).await;
+    assert_eq!(kind(create(2).await), Some(ErrorKind::NotFound));
+}
