@@ -213,6 +213,22 @@ impl Node {
         self.0.cluster_id.learn(id);
     }
 
+    /// Returns if this is an acceptor whose controllers are not those of its directory's cluster.
+    pub async fn until_cluster_is_another(&self) -> Error {
+        let mut heard = self.controllers().cluster_id();
+        let _ = heard.wait_for(|id| id.is_some_and(|id| self.is_bound_elsewhere(id))).await;
+        Error::invalid(format_args!(
+            "{} belongs to another cluster than these controllers: check --controllers and \
+             --secrets, or give an empty --dir",
+            self.0.options.dir.display()
+        ))
+    }
+
+    /// Only an acceptor's directory holds what its cluster cannot make again.
+    fn is_bound_elsewhere(&self, id: u128) -> bool {
+        self.role() == Role::Acceptor && self.0.cluster_id.get().is_some_and(|own| own != id)
+    }
+
     pub fn status(&self) -> NodeStatus {
         let status = self.0.status.lock().clone();
         NodeStatus { symptoms: self.health().symptoms(), ..status }
@@ -328,7 +344,8 @@ impl Node {
     async fn follow_cluster_id(self) {
         let mut heard = self.controllers().cluster_id();
         loop {
-            heard.borrow_and_update().inspect(|&id| self.learn_cluster_id(id));
+            let id = heard.borrow_and_update().filter(|&id| !self.is_bound_elsewhere(id));
+            id.inspect(|&id| self.learn_cluster_id(id));
             let _ = heard.changed().await;
         }
     }

@@ -42,7 +42,9 @@ impl BackgroundTasks {
     /// as `Damaged` if it does not.
     pub(super) async fn ask_if_disk_belongs(&self) -> Result<bool> {
         let (standing, store) = (&self.engine.store.standing, self.engine.store.clone());
-        if !standing.belongs() {
+        let heard = *self.node.controllers().cluster_id().borrow();
+        let is_own_cluster = self.node.cluster_id()().is_none_or(|own| heard == Some(own));
+        if !standing.belongs() && is_own_cluster {
             let past = blocking(move || store.past()).await?;
             let control = self.node.control().with_timeout(CATALOG_TIMEOUT + STORE_TIMEOUT);
             match control.judge_disk(self.me(), past).await {

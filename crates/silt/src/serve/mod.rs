@@ -117,6 +117,7 @@ impl<RoleOptions: clap::Args> Settings<RoleOptions> {
             stopped = run(node.clone(), self.role) => stopped,
             failed = announce => failed,
             refusal = node.controllers().until_version_is_unsupported() => Err(refusal),
+            refusal = node.until_cluster_is_another() => Err(refusal),
             Some(refusal) = OptionFuture::from(check) => Err(refusal),
         }
     }

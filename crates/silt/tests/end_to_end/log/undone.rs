@@ -121,3 +121,18 @@ async fn a_disk_that_was_removed_before_the_backup_and_rejoined_spoils_no_restor
     assert_eq!(given_up(&cluster), ["acceptor-4"]);
     assert_eq!(cluster.connect("shop/main").await.rows(NOTES).await, ["first"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_acceptor_refuses_the_controllers_of_another_cluster() {
+    const OTHER: &str = "0123456789abcdef0123456789abcdef";
+    let cluster = Cluster::start().await;
+    let file = cluster.dir_of("acceptor-1").join("cluster-id");
+    silt_testkit::until("it knows its cluster", async || file.exists()).await;
+    cluster.kill_node("acceptor-1").await;
+    fs::write(&file, OTHER).unwrap();
+
+    cluster.try_silt("node start acceptor-1").await;
+    let has_refused = async || cluster.log_of("acceptor-1").contains("than these controllers");
+    silt_testkit::until("it refuses", has_refused).await;
+    assert_eq!(fs::read_to_string(&file).unwrap(), OTHER);
+}
