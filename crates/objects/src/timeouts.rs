@@ -1,7 +1,8 @@
 //! Gives up on a store that is silent, but not on a link that is slow.
 //!
 //! The client's `timeout` is the longest silence: before an answer, and within its body. How much of
-//! a large put has left cannot be seen, so those get more time after one has run out of it.
+//! a large put has left cannot be seen, so those get more time after one has run out of it. A put that
+//! waits long may as well be lost, so now and then a copy of it gets one timeout.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -10,13 +11,17 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 use object_store::{ClientConfigKey, ClientOptions};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const LARGE_BYTES_MIN: usize = 256 << 10;
 const LAYER_BYTES: f64 = (16 << 20) as f64;
 const PATIENCE_GROWTH: u32 = 2;
 /// By default, enough for a layer at 35 kB a second.
 const PATIENCE_MAX: u32 = 16;
+/// So copies take an eighth of a slow link.
+const SILENCES_BETWEEN_COPIES: u32 = 3;
+/// The answer to a copy of a conditional put that has landed.
+const PRECONDITION_FAILED: u16 = 412;
 
 /// Wraps the clients of another connector.
 #[derive(Debug)]
@@ -45,6 +50,25 @@ struct Client {
     patience: AtomicU32,
 }
 
+impl Client {
+    async fn exchange(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (head, body) = self.for_large.execute(request).await?.into_parts();
+        Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))
+    }
+
+    /// Returns once the object is stored. A copy that fails must not end the put that is under way.
+    async fn send_copies(&self, request: HttpRequest) -> HttpResponse {
+        loop {
+            sleep(self.silence.saturating_mul(SILENCES_BETWEEN_COPIES)).await;
+            if let Ok(Ok(answer)) = timeout(self.silence, self.exchange(request.clone())).await
+                && (answer.status().is_success() || answer.status() == PRECONDITION_FAILED)
+            {
+                return answer;
+            }
+        }
+    }
+}
+
 #[async_trait::async_trait]
 impl HttpService for Client {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
@@ -54,11 +78,10 @@ impl HttpService for Client {
         }
         let (started, patience) = (Instant::now(), self.patience.load(Relaxed));
         let allowed = self.silence.saturating_mul(patience);
-        let exchange = async {
-            let (head, body) = self.for_large.execute(request).await?.into_parts();
-            Ok::<_, HttpError>(HttpResponse::from_parts(head, body.bytes().await?.into()))
+        let outcome = tokio::select! {
+            outcome = timeout(allowed, self.exchange(request.clone())) => outcome,
+            answer = self.send_copies(request) => return Ok(answer),
         };
-        let outcome = timeout(allowed, exchange).await;
         let for_a_layer = started.elapsed().mul_f64(LAYER_BYTES / length as f64);
         if outcome.is_err() {
             self.patience.fetch_max(PATIENCE_MAX.min(patience * PATIENCE_GROWTH), Relaxed);

@@ -1,5 +1,8 @@
 //! Requests that take longer than the client's timeout.
 
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService,
+};
 use object_store::{ClientOptions, RetryConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -91,4 +94,40 @@ async fn a_large_put_ends_although_its_answer_breaks_off() {
     let (path, layer) = (Path::from("layer"), vec![0; STEPS * STEP_BYTES]);
     let put = tokio::time::timeout(30 * TIMEOUT, objects.put(&path, layer.into())).await;
     put.expect("it hangs").unwrap_err();
+}
+
+/// Never answers a request that it got during an outage.
+#[derive(Clone, Debug, Default)]
+struct Outage {
+    is_over: Arc<AtomicBool>,
+}
+
+impl HttpConnector for Outage {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Outage {
+    async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if !self.is_over.load(Relaxed) {
+            std::future::pending::<()>().await;
+        }
+        Ok(HttpResponse::new(String::new().into()))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_put_lands_soon_after_an_outage_of_any_length() {
+    for timeouts in 1..50 {
+        let (outage, options) = (Outage::default(), ClientOptions::new().with_timeout(TIMEOUT));
+        let client = timeouts::Connector(outage.clone()).connect(&options).unwrap();
+        let request = HttpRequest::new(vec![0; STEPS * STEP_BYTES].into());
+        let put =
+            tokio::spawn(async move { while client.execute(request.clone()).await.is_err() {} });
+        sleep(timeouts * TIMEOUT + TIMEOUT / 2).await;
+        outage.is_over.store(true, Relaxed);
+        tokio::time::timeout(4 * TIMEOUT, put).await.expect("it still waits").unwrap();
+    }
 }
