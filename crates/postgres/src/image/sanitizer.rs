@@ -152,8 +152,10 @@ impl Sanitizer {
         let (databases, mut changes) = (list()?, Vec::new());
         let mut limits = Vec::new();
         if origin.is_none_or(|it| it.was_app_superuser == Some(false)) {
+            let is_import = origin.is_some();
+            let query = format!("WITH run (is_import) AS (VALUES ({is_import}))\n{LIMITS_OF_APP}");
             for database in &databases {
-                limits.extend(access.rows(database, "", LIMITS_OF_APP)?);
+                limits.extend(access.rows(database, "", &query)?);
             }
         }
         let (app, grant_owners) = match origin.and_then(|it| it.was_app_superuser) {
