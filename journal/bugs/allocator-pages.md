@@ -39,3 +39,5 @@ So a lone tenant's merges and cleanups can take a third longer, and those of man
 
 The peak has not been measured since. One run of the ten loads broke off on an overloaded machine, when the acceptors gave no majority for ten seconds.
 The run with 20 GiB has not been repeated either.
+
+**Measured on `8f777772`: still open.** In one run of the script, the peak was 1,357 MiB against a limit of 1,280. The load of 20 GiB was not repeated.

@@ -9,3 +9,5 @@
 **Cost.** The source's limit now holds in each fork.
 
 **Test.** `the_comment_and_the_connection_limit_of_the_database_come_along`.
+
+**Open.** A model's outside test of copies found that a comment in another encoding than its database's stops a copy, as it did before this fix. No fix was tried.

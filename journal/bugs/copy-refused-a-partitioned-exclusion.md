@@ -11,3 +11,5 @@
 **Cost.** They are built one after another, with the topmost one's storage parameters.
 
 **Test.** `a_partitioned_tables_exclusion_constraint_comes_along_on_17`.
+
+**A fault of this fix, open.** A model's outside test of it found that the partitions' entries take their `CLUSTER ON` and storage parameters with them. No fix was tried.

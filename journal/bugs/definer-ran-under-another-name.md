@@ -17,3 +17,6 @@ An heir for every superuser would take from their functions what only `app` may 
 **Left open.** `admin` can have no heir, since its name stays a superuser's. `silt tenant sanitize` renames no role, since clients log in under those names.
 
 **Test.** `a_second_superusers_function_runs_under_its_name`.
+
+**A fault of this fix, open.** A model's outside test of it found that the heir also cannot create schemas or manage roles, and that an unrelated default is enough to make one.
+The fix stays, since the fault before it was a wrong answer. Granting the heir those rights was not tried.

@@ -25,7 +25,7 @@ Neither argument shows that the commits must be *thrown away*. They are on the d
 **After a rescue they are now kept.** The task that [fences those acceptors](rescue-forgets-silent-members.md) seals the old timeline once a majority is back.
 If that ends later than what the rescue kept, a fork there becomes the branch `late-TIMELINE`. The rescued branch still lacks the commits.
 At first it gave up if a single acceptor was away, as a model's review found; it now waits while any majority can still form.
-They must return before they are replaced or removed, within the history window, and while the branch is on the timeline that the rescue gave it.
+They must return before they are replaced or removed, within the history window, and while the branch [descends from](late-commits-were-dropped.md) the timeline that the rescue gave it.
 The cost is a branch that somebody has to delete. Test: `commits_on_acceptors_that_return_after_a_rescue_get_a_branch_of_their_own`.
 
 **After a vouch they are not.** The timeline goes on at the same LSNs, so B would have to save its WAL before it adopts the new history. That was not built.

@@ -15,3 +15,5 @@ To log no statements was not chosen, since they explain failed runs.
 **The cost.** What follows a password in the same message is lost. A tenant sees only the failed one of its own statements in a deadlock. A secret that nothing marks as one stays.
 
 **Tests.** `security::logs`, and those of `server_logs::redaction`.
+
+**Also open.** A model's outside test of the clients found that assignments in PL/pgSQL, and the details of JSON errors, match no pattern. No fix was tried.

@@ -35,3 +35,5 @@ one whose layers cleanup has all dropped, still pass: a scrub finds the first, a
 
 **Tests.** `damaged_first_members_outrank_no_later_ones_and_still_show_a_writer`, `another_timeline_s_manifest_is_damage_though_it_lists_no_layer`,
 `a_manifest_without_a_seal_passes_only_in_its_own_shard`, `an_older_snapshot_does_not_pass_under_the_name_of_a_newer`.
+
+A further, partial fix is [built, but not released](../unreleased-storage-fixes.md).

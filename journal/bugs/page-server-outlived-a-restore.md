@@ -17,3 +17,5 @@ that object, and exits if it differs. New connections wait for the look after a 
 server's memory may be needed. While object storage is silent the server answers, since reads must outlast that. So every node must still be stopped for a restore.
 
 **Test.** `a_page_server_that_is_paused_through_a_restore_ends_before_it_answers`.
+
+A further, partial fix is [built, but not released](../unreleased-storage-fixes.md).

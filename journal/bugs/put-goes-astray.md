@@ -39,3 +39,5 @@ requests for each put, the test server has neither multipart uploads nor copies,
 A copy of the mark beside each object, with one listing that must show both, was weighed and not built. Deleting those copies leaves a marker for each put in a bucket with
 versioning, which [hides archived WAL](versioned-bucket-hid-the-newest-objects.md); keeping them doubles the objects; and S3's directory buckets list only whole folders.
 Credentials that only one store accepts close all of it.
+
+A further, partial fix is [built, but not released](../unreleased-storage-fixes.md).

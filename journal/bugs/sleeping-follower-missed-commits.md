@@ -15,3 +15,9 @@ A writer of 0.2 makes no such call. So until the upgrade is finished, quiet foll
 **The cost.** Two small calls a second for each shard while a branch is written, now also for the briefest run. No commit waits for them.
 
 **Tests.** `a_commit_after_a_quiet_time_reaches_the_page_server_that_followed`, and the two after it.
+
+## A follower that was cut off
+
+A model's outside test of the core cut a page server off from the acceptors for 40 s around a commit. The follower took its failures for quiet, and slept without that commit.
+It now tries again every 5 s until acceptors answer, which costs that request for each timeline that was awake in an outage.
+Test: `a_follower_that_reaches_no_acceptor_does_not_sleep_through_a_commit`.

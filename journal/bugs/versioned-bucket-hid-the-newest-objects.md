@@ -31,3 +31,5 @@ So a check whose listing reaches no edition that the catalog has settled lists t
 `discarded_objects_hide_none_that_is_kept_in_a_bucket_with_versioning`.
 
 **Left.** On such a server, hidden orphans are not deleted, and a tenant's stored bytes are counted too low.
+
+A further, partial fix is [built, but not released](../unreleased-storage-fixes.md).
