@@ -160,7 +160,12 @@ async fn so_do_those_of_a_branch_that_was_deleted_and_undeleted_since() {
 
 async fn rescue_before_acceptors_return(disks_lost: usize, is_undeleted: bool) {
     const AWAY: [&str; 2] = ["acceptor-1", "acceptor-2"];
+    const SPARES: [&str; 2] = ["acceptor-4", "acceptor-5"];
     let cluster = shop().await;
+    if is_undeleted {
+        cluster.silt("up --detach --acceptors 5").await;
+        futures::future::join_all(SPARES.map(|node| cluster.shut_down(node))).await;
+    }
     cluster.kill_node(SURVIVOR).await;
     write(&cluster, "main", "late").await;
     for node in SERVERS.into_iter().chain(AWAY) {
@@ -180,6 +185,10 @@ async fn rescue_before_acceptors_return(disks_lost: usize, is_undeleted: bool) {
     until("it is stranded", async || cluster.silt("rescue").await.contains("shop/main")).await;
     cluster.silt(&format!("rescue shop/main --accept-loss --switched-off {}", off.join(","))).await;
     if is_undeleted {
+        for node in SPARES {
+            cluster.start_node(node).await;
+            until_state_is(&cluster, node, NodeState::Up).await;
+        }
         cluster.connect("shop/main").await.execute("CREATE TABLE since ()").await;
         for verb in ["unprotect", "delete", "undelete"] {
             cluster.silt(&format!("branch {verb} shop/main")).await;
