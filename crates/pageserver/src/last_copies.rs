@@ -1,4 +1,4 @@
-//! Before a server stops or counts as drained, all that it has ingested must be elsewhere too.
+//! Before a server counts as drained, all that it has ingested must be elsewhere too.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,7 +7,6 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
-use silt_base::ErrorKind;
 use silt_wire::protocol::pages::LastCopies;
 use tokio::time::{Instant, timeout};
 
@@ -15,9 +14,6 @@ use crate::open_timelines::{OpenTimelines, Resident, SEARCH_PATIENCE, SEARCHES_A
 
 /// How long a search's outcome is the answer, so that callers see the end of a slow one.
 const OUTCOME_KEPT_FOR: Duration = Duration::from_secs(1);
-/// How long an orderly stop waits for acceptors to show some WAL, and how long in all.
-const ACCEPTORS_PATIENCE: Duration = Duration::from_secs(1);
-const STOP_PATIENCE: Duration = Duration::from_secs(5);
 
 type Search = Shared<BoxFuture<'static, (LastCopies, Instant)>>;
 
@@ -51,29 +47,4 @@ async fn search(all: Vec<Arc<Resident>>) -> (LastCopies, Instant) {
         stream::iter(all).map(seek).buffer_unordered(SEARCHES_AT_ONCE).collect().await;
     let shards = BTreeSet::from_iter(left.into_iter().flatten());
     (LastCopies::In(Vec::from_iter(shards)), Instant::now())
-}
-
-/// Uploads what acceptors seem to have lost. If all have merely stopped too, it uploads nothing.
-pub(crate) async fn save_before_stop(timelines: &OpenTimelines) {
-    let save = |resident: Arc<Resident>| async move {
-        if !resident.layers.is_uploaded()
-            && seems_lost(&resident).await
-            && let Err(error) = resident.ownership.upload().await
-        {
-            let timeline = resident.layers.name().timeline;
-            tracing::warn!(%timeline, %error, "cannot upload WAL that no acceptor shows");
-        }
-    };
-    let saves = stream::iter(timelines.all()).for_each_concurrent(SEARCHES_AT_ONCE, save);
-    timeout(STOP_PATIENCE, saves).await.ok();
-}
-
-async fn seems_lost(resident: &Resident) -> bool {
-    let ingested = resident.layers.ingested();
-    match timeout(ACCEPTORS_PATIENCE, resident.feed.known_to_acceptors(ingested)).await {
-        Ok(Ok(known)) => known < ingested,
-        Ok(Err(error)) if error.kind() == ErrorKind::NotFound => false,
-        Ok(Err(_)) => resident.feed.has_member_on_another_disk().await,
-        Err(_) => true,
-    }
 }

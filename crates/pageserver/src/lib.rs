@@ -9,7 +9,7 @@
 //! - `open_timelines` keeps the timelines that are in use in memory, and no others.
 //! - `ingest` turns committed log into versions of keys.
 //! - `ownership` claims the right to upload and delete.
-//! - `last_copies` uploads, in a drain or a stop, the log that acceptors have lost.
+//! - `last_copies` uploads, in a drain, the log that acceptors have lost.
 //! - `restores` ends a server that has outlived a restore of the whole cluster.
 //! - `tenants` holds each tenant's share of the server.
 //! - `housekeeping` evicts, uploads backlogs and reports, and `memory` keeps the memory limit.
@@ -79,9 +79,6 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         never = memory::keep_below(options.memory_limit(), store.clone()) => match never {},
         never = housekeeping::shed(store.clone()) => match never {},
     };
-    if served.is_ok() {
-        last_copies::save_before_stop(&open_timelines).await;
-    }
     // Saves which shards have become resident in the last few seconds.
     let _ = tokio::task::spawn_blocking(move || store.shed()).await;
     served

@@ -107,11 +107,6 @@ impl Feed {
         self.log(membership).last_known_saved(wanted).await
     }
 
-    pub async fn has_member_on_another_disk(&self) -> bool {
-        let membership = self.membership.borrow().clone();
-        !self.log(membership).census([]).await.displaced.is_empty()
-    }
-
     pub(super) fn log(&self, membership: Option<Membership>) -> Log {
         let (name, start) = (self.layers.name(), self.layers.start());
         self.pool.acceptors.log(name.tenant, &TimelineSpec { id: name.timeline, start, membership })

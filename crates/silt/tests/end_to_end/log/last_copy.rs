@@ -58,20 +58,3 @@ async fn the_last_copy_of_a_timeline_in_use_is_uploaded_unasked() {
     cluster.silt("rescue shop/main --accept-loss").await;
     assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_page_server_that_is_stopped_in_order_uploads_its_last_copy() {
-    let cluster = shop_on(Cluster::builder().arguments("--pageservers 1")).await;
-    cluster.kill_node(SURVIVOR).await;
-    let (Insider(insider), head) =
-        (Insider::new(&cluster).await, write(&cluster, "main", "late").await);
-    let subject = Subject { lineage: Some(insider.lineage.clone()), shard: 0 };
-    assert!(insider.server("pageserver-1").ingest(subject, head, PATIENCE).await.unwrap() >= head);
-    lose_two_disks(&cluster).await;
-
-    cluster.silt("node stop pageserver-1").await;
-    cluster.start_node("pageserver-1").await;
-    cluster.start_node(SURVIVOR).await;
-    cluster.silt("rescue shop/main --accept-loss").await;
-    assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
-}
