@@ -7,7 +7,6 @@ mod queue;
 #[cfg(test)]
 mod tests;
 
-use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -20,7 +19,7 @@ use futures::future::try_join_all;
 use parking_lot::{Condvar, Mutex};
 pub use queue::LIGHT_BYTES_MAX;
 use queue::{JOB_BYTES, Queue};
-use silt_base::{Error, ErrorKind, Lsn, Result, TenantId, TimelineId};
+use silt_base::{Error, ErrorKind, Result, TenantId, TimelineId};
 use silt_consensus::dates::{SYNC_TOLERANCE, Stamp};
 use silt_wire::health::{Check, Health};
 use tokio::sync::{Notify, Semaphore, oneshot};
@@ -178,10 +177,6 @@ impl Engine {
 
     pub async fn read_stamps(&self, reading: Reading) -> Result<Vec<Stamp>> {
         self.read_with(reading, |reading| Ok(reading.stamps())).await
-    }
-
-    pub async fn read_copies(&self, reading: Reading) -> Result<Vec<Range<Lsn>>> {
-        self.read_with(reading, Reading::copies).await
     }
 
     async fn read_with<T: Send + 'static>(

@@ -225,23 +225,7 @@ impl log::Service for Calls {
             engine.check(engine.store.locate(id, BATCH_BYTES, Instant::now(), held))?;
         let has_more = !reading.is_empty() && reading.range().end < held(&status).end;
         let stamps = engine.read_stamps(reading).await?;
-        let now = SystemTime::now().into();
-        Ok(StampReport { status, stamps, has_more, now, copies: Vec::new() })
-    }
-
-    async fn copies(
-        &self,
-        caller: &Principal,
-        member: Member,
-        tenant: TenantId,
-        timeline: TimelineId,
-        wal: Range<Lsn>,
-    ) -> Result<Vec<Range<Lsn>>> {
-        caller.require(&[Role::Acceptor, Role::Controller])?;
-        let (engine, id) =
-            (running_as(&self.server.trusted, member).await?, LogId { tenant, timeline });
-        let located = engine.store.locate(id, BATCH_BYTES, Instant::now(), |_| wal);
-        engine.read_copies(engine.check(located)?.1).await
+        Ok(StampReport { status, stamps, has_more, now: SystemTime::now().into() })
     }
 
     async fn greet(

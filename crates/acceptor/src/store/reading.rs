@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use silt_base::{Error, Lsn, Result};
+use silt_consensus::Status;
 use silt_consensus::dates::{Arrival, Stamp};
-use silt_consensus::{Record, Status};
 
 use super::entry::Entry;
 use super::extents::{Extent, clip};
@@ -20,8 +20,6 @@ const QUICK_BYTES_MAX: u32 = 256 << 10;
 /// The size of the shortest WAL record. Less than that takes the next stamp, so that a hostile
 /// writer's stamps never need more room than its WAL.
 const STAMPED_BYTES_MIN: u64 = 24;
-/// Further stretches are not reported.
-const COPIES_MAX: usize = 256;
 
 /// A stretch of log as it was when it was located. Later cuts and trims do not affect it.
 pub struct Reading {
@@ -121,23 +119,6 @@ impl Reading {
             }
         }
         stamps
-    }
-
-    /// The stretches that were committed before they came. A rewrite forgets that.
-    pub fn copies(&self) -> Result<Vec<Range<Lsn>>> {
-        let (mut copies, mut scratch) = (Vec::<Range<Lsn>>::new(), Vec::new());
-        for (extent, file) in &self.pieces {
-            self.visit(extent, &**file, &mut scratch, |entry, part, _| {
-                if let Entry::Append { record: Record::Append { commit, .. }, .. } = entry
-                    && commit > part.start
-                    && copies.len() < COPIES_MAX
-                {
-                    let before = copies.pop_if(|last| last.end == part.start);
-                    copies.push(before.map_or(part.start, |it| it.start)..commit.min(part.end));
-                }
-            })?;
-        }
-        Ok(copies)
     }
 
     /// The stretches that cannot be read.

@@ -69,10 +69,6 @@ pub struct StampReport {
     /// Whether it holds more of the range than one report takes.
     pub has_more: bool,
     pub now: WallTime,
-    /// WAL that others had saved without this member, if it was asked that too. [`Arrival::Unknown`]
-    /// does not tell, since a stamp may be lost.
-    #[serde(skip)]
-    pub copies: Vec<Range<Lsn>>,
 }
 
 /// `wal` was saved at some time from `earliest` to `latest`. They are equal unless stamps disagreed.
@@ -129,31 +125,16 @@ pub fn from_stamps(
 
     let (mut dates, mut arrivals) = (Vec::<Date>::new(), Vec::new());
     while from < to {
-        let (mut end, mut stampless) = (to, Vec::new());
+        let mut end = to;
         arrivals.clear();
-        for (list, report) in lists.iter_mut().zip(reports) {
+        for list in &mut lists {
             while list.next_if(|(end, _)| *end <= from).is_some() {}
             if let Some(&(next_end, arrival)) = list.peek() {
                 end = end.min(next_end);
                 arrivals.push(arrival);
-                stampless.extend((arrival == Arrival::Unknown).then_some(report));
             }
         }
-        let [mut earliest, latest] = bounds(members, reports.len(), &arrivals, now);
-        let has_copy = |report: &&&StampReport| {
-            report.copies.iter().any(|copy| copy.start <= from && end <= copy.end)
-        };
-        let deciding = Arrival::At { time: latest, is_confirmed: true };
-        let stamped = arrivals.iter().filter(|it| matches!(it, Arrival::At { .. })).count();
-        // If the rest have only copies, the WAL waited for each member that has a stamp. And a confirmed
-        // clock may have been frozen, but is not fast.
-        if latest.since(earliest) > DELAY_MAX
-            && stamped == members / 2 + 1
-            && stamped + stampless.iter().filter(has_copy).count() == members
-            && arrivals.contains(&deciding)
-        {
-            earliest = latest;
-        }
+        let [earliest, latest] = bounds(members, reports.len(), &arrivals, now);
         match dates.last_mut().filter(|it| [it.earliest, it.latest] == [earliest, latest]) {
             Some(same) => same.wal.end = end,
             None => dates.push(Date { wal: from..end, earliest, latest }),

@@ -28,7 +28,6 @@ fn report(history: &TermHistory, stamps: &[(u64, u64)]) -> StampReport {
         stamps: stamps.iter().map(stamp).collect(),
         has_more: false,
         now: WallTime(1000 * NOW),
-        copies: Vec::new(),
     }
 }
 
@@ -122,37 +121,4 @@ fn what_is_trimmed_unstamped_or_not_yet_reported_is_left_out() {
     assert_eq!(dated(&[whole.clone(), trimmed], 30), [[20, 30, 3]]);
     assert_eq!(dated(&[whole.clone(), old], 30), [[10, 20, 2], [20, 30, 3]]);
     assert_eq!(dated(&[whole, short], 30), [[0, 10, 1]]);
-}
-
-#[test]
-fn wal_that_waited_for_its_second_member_is_dated_by_that_one() {
-    let mut reports = [1, 6000, 9000].map(|time| report(&first_term(), &[(10, time)]));
-    let date = |reports: &[StampReport]| {
-        let (dates, _) = from_stamps(3, reports, Lsn(0)..Lsn(10), Lsn::MAX);
-        [dates[0].earliest.0 / 1000, dates[0].latest.0 / 1000]
-    };
-    reports[2].stamps[0].arrival = Arrival::Unknown;
-    assert_eq!(date(&reports), [1, 6000], "the third may have lost an early stamp");
-    reports[2].copies.push(Lsn(0)..Lsn(10));
-    assert_eq!(date(&reports), [6000, 6000]);
-    reports[1].stamps[0].arrival = at(6000, false);
-    assert_eq!(date(&reports), [1, 6000], "that clock may be fast");
-}
-
-/// A known issue: see the README. The commit bears the same frozen time, which bears out a narrow date.
-#[test]
-#[should_panic(expected = "a time shows a later commit")]
-fn a_short_freeze_beside_a_missing_member_dates_no_commit_early() {
-    let reports = [SENT - 200, SENT + 1].map(|time| report(&first_term(), &[(10, time)]));
-    let (dates, _) = from_stamps(3, &reports, Lsn(0)..Lsn(10), Lsn::MAX);
-    let is_early = dates[0].is_narrow() && dates[0].earliest < WallTime(1000 * SENT);
-    assert!(!is_early, "a time shows a later commit");
-}
-
-/// A known issue: see the README.
-#[test]
-#[should_panic(expected = "a time shows a later commit")]
-fn a_clock_that_is_slightly_slow_beside_a_missing_member_dates_no_commit_early() {
-    let [_, latest] = bounds_of(&[at(SENT - 8, true), at(SENT + 1, true)]);
-    assert!(latest >= SENT, "a time shows a later commit");
 }

@@ -7,7 +7,6 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered};
 use silt_base::{Error, Lsn, Member, Membership, Result, Retention};
 use silt_consensus::TimelineState;
@@ -183,8 +182,7 @@ impl Log {
         loop {
             let membership =
                 self.membership().ok_or_else(|| Error::invalid("the timeline has no acceptors"))?;
-            let (senders, reports): (Vec<_>, Vec<_>) =
-                self.ask_for_stamps(&membership, &wal, inquiry).await.into_iter().unzip();
+            let reports = self.ask_for_stamps(&membership, &wal, inquiry).await;
             if reports.iter().any(|it| it.status.timeline_state == TimelineState::Deleted) {
                 return Err(Error::not_found("the timeline has been deleted"));
             } else if reports.iter().any(|it| it.status.trimmed >= wal.end) {
@@ -201,9 +199,7 @@ impl Log {
                         wal.start
                     )))
                 }
-                Witnesses::Majority => {
-                    Ok(self.date_by_majority(members, &senders, reports, wal).await)
-                }
+                Witnesses::Majority => Ok(dates::from_stamps(members, &reports, wal, Lsn::MAX)),
                 Witnesses::Survivors { is_stamped, .. } if reports.is_empty() => {
                     let (end, latest) = (wal.end, WallTime::from(SystemTime::now()));
                     // With nothing stored either, the WAL may be from a release that made no stamps.
@@ -218,28 +214,6 @@ impl Log {
         }
     }
 
-    /// Where stamps are far apart, as after an outage, it also asks who had no part in the commit.
-    async fn date_by_majority(
-        &self,
-        members: usize,
-        senders: &[Member],
-        mut reports: Vec<StampReport>,
-        wal: Range<Lsn>,
-    ) -> (Vec<Date>, Lsn) {
-        let (dates, reached) = dates::from_stamps(members, &reports, wal.clone(), Lsn::MAX);
-        let wide = dates.iter().find(|date| !date.is_narrow() && date.earliest > WallTime::MIN);
-        let Some(wide) = wide.filter(|_| reports.len() == members) else { return (dates, reached) };
-        let ask = async |member: Member| {
-            let client = self.client(member.node, CALL_TIMEOUT);
-            client.copies(member, self.tenant, self.timeline, wide.wal.start..reached).await
-        };
-        let answers = join_all(senders.iter().copied().map(ask)).await;
-        for (report, copies) in reports.iter_mut().zip(answers) {
-            report.copies = copies.unwrap_or_default();
-        }
-        dates::from_stamps(members, &reports, wal, Lsn::MAX)
-    }
-
     /// Successors have only copies of the WAL from before a move, so they are not asked. That WAL's
     /// dates are stored before they take over.
     async fn ask_for_stamps(
@@ -247,7 +221,7 @@ impl Log {
         membership: &Membership,
         wal: &Range<Lsn>,
         Inquiry { is_hurried, silent, .. }: &mut Inquiry,
-    ) -> Vec<(Member, StampReport)> {
+    ) -> Vec<StampReport> {
         let ask = async |member: Member| {
             let client = self.client(member.node, CALL_TIMEOUT);
             (member, client.stamps(member, self.tenant, self.timeline, wal.clone()).await)
@@ -260,9 +234,9 @@ impl Log {
             awaited.retain(|it| *it != member);
             let Ok(report) = answer else { continue };
             if report.status.trimmed >= wal.end {
-                return vec![(member, report)];
+                return vec![report];
             }
-            reports.push((member, report));
+            reports.push(report);
             if *is_hurried || 2 * reports.len() > membership.members.len() {
                 deadline = deadline.min(Instant::now() + COURTESY_TIMEOUT);
             }

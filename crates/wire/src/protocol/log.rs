@@ -95,14 +95,6 @@ crate::service! {
         wal: Range<Lsn>,
     ) -> StampReport as Compact;
 
-    /// The parts of the front of `wal` that were committed before `member` got them. 0.2 lacks this.
-    fn copies(
-        member: Member,
-        tenant: TenantId,
-        timeline: TimelineId,
-        wal: Range<Lsn>,
-    ) -> Vec<Range<Lsn>>;
-
     /// From an acceptor: the highest marks of its latest stretches that clients have shown to this one.
     fn marks_of(member: Member) -> Vec<DiskWatermark>;
 
