@@ -22,3 +22,14 @@ three small calls, and its owner uploads what the acceptors lack. The test is `t
 
 That does not end the loss: the open bug's script kills the server within seconds of the disks' loss. No shorter period would, since the server can as well die first. Only a copy on its
 disk that each commit waits for would, and that is a fourth acceptor.
+
+## An orderly stop
+
+A drain saved a last copy, but `silt node stop`, or SIGTERM to a lone server, dropped it. A server that stops in order now uploads the WAL that acceptors seem to have lost: those that answer lack it,
+none shows it within a second, or one answers from another disk. If all refuse the connection, as in `silt down`, it uploads nothing. That adds at most 5 s to a stop.
+The test is `a_page_server_that_is_stopped_in_order_uploads_its_last_copy`.
+
+**For a crash no fix exists.** Both disks that flushed the commit are gone, and so is the one process that had read it. The same end comes about if the disks go before any page server has read it,
+and then no rule of a page server can matter. A server that is not the owner still cannot upload; a drain makes it the owner first.
+
+**The upload at an orderly stop is undone, with its test.** In a model's outside test, a page server that was paused through a restore of the cluster seems to have uploaded undone WAL, and the branch no longer started.

@@ -26,3 +26,17 @@ a laggard's delay to 10 ms looks like two clocks that agree. Dates that earlier 
 
 **Tests.** `one_wrong_clock_gives_no_wrong_date_whoever_lags_or_is_silent`, `a_lone_survivor_may_have_lagged`,
 `a_machine_that_was_frozen_since_its_clock_was_confirmed_gives_no_wrong_date`, `neither_a_survivor_that_lagged_nor_the_loss_of_its_dates_shifts_a_time`.
+
+## Is there a fix for what is left?
+
+None that answers. In each row, two runs leave the same stamps and commit records, and need different answers for a time between the stamps.
+
+| The two stamps | The earlier is right if | It is early if | Expected to fail |
+|---|---|---|---|
+| 200 ms apart | the second disk was busy, and the absent member completed the majority | the first acceptor and the host were frozen together | `a_short_freeze_beside_a_missing_member_dates_no_commit_early` |
+| 9 ms apart | likewise | the first clock is 9 ms behind, which counts as right | `a_clock_that_is_slightly_slow_beside_a_missing_member_dates_no_commit_early` |
+
+So the only other choice is to refuse in both runs. But the first is the ordinary one: on a busy branch nearly every time lies between some commit's two stamps,
+and times would not work while one acceptor is away. Nor can the host's clock settle the second row, since it may be as far behind.
+
+The two tests that were expected to fail went with [a fix that was undone](time-in-an-outage-was-refused.md).
