@@ -174,6 +174,12 @@ async fn rescue_before_acceptors_return(disks_lost: usize, is_undeleted: bool) {
     for node in SERVERS.into_iter().chain([SURVIVOR]) {
         cluster.start_node(node).await;
     }
+    if is_undeleted {
+        for node in SPARES {
+            cluster.start_node(node).await;
+            until_state_is(&cluster, node, NodeState::Up).await;
+        }
+    }
     let (lost, off) = AWAY.split_at(disks_lost);
     for node in lost {
         std::fs::remove_dir_all(cluster.dir_of(node)).unwrap();
@@ -185,10 +191,6 @@ async fn rescue_before_acceptors_return(disks_lost: usize, is_undeleted: bool) {
     until("it is stranded", async || cluster.silt("rescue").await.contains("shop/main")).await;
     cluster.silt(&format!("rescue shop/main --accept-loss --switched-off {}", off.join(","))).await;
     if is_undeleted {
-        for node in SPARES {
-            cluster.start_node(node).await;
-            until_state_is(&cluster, node, NodeState::Up).await;
-        }
         cluster.connect("shop/main").await.execute("CREATE TABLE since ()").await;
         for verb in ["unprotect", "delete", "undelete"] {
             cluster.silt(&format!("branch {verb} shop/main")).await;
