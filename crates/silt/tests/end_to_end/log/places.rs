@@ -7,6 +7,8 @@ use std::path::PathBuf;
 use silt_testkit::{Cluster, run, until};
 use tokio::process::Command;
 
+use super::reboots::{commit_in_time, start_patient};
+
 const NODE: &str = "acceptor-1";
 
 fn place(cluster: &Cluster, name: &str) -> PathBuf {
@@ -42,7 +44,7 @@ async fn a_copy_from_another_place_is_suspect_where_the_acceptor_ran_before() {
 
 #[tokio::test]
 async fn a_volume_that_moves_back_in_order_beside_a_dead_acceptor_needs_no_operator() {
-    let cluster = Cluster::start_embedded().await;
+    let cluster = start_patient().await;
     let session = cluster.create_tenant("shop").await;
     session.execute("create table steps (step int)").await;
     cluster.kill_node("acceptor-3").await;
@@ -54,7 +56,7 @@ async fn a_volume_that_moves_back_in_order_beside_a_dead_acceptor_needs_no_opera
             _ => bring_back(&cluster, "elsewhere"),
         }
         cluster.start_node(NODE).await;
-        session.execute("insert into steps values (1)").await;
+        commit_in_time(&session).await;
         until("the ticket is spent", async || tickets_shown() == step).await;
     }
     cluster.silt("compute stop shop/main").await;

@@ -2,8 +2,19 @@
 
 use std::time::Duration;
 
-use silt_testkit::{Cluster, run, until};
+use silt_testkit::{Cluster, Session, run, until};
 use tokio::process::Command;
+
+/// Keeps a session through an outage of the quorum, however long the test's commands take.
+pub(super) async fn start_patient() -> Cluster {
+    Cluster::builder().embedded().setting("SILT_QUORUM_PATIENCE", "2m").start().await
+}
+
+/// The commit itself has only the default patience, from when a majority runs again.
+pub(super) async fn commit_in_time(session: &Session) {
+    let commit = session.execute("insert into steps values (1)");
+    tokio::time::timeout(Duration::from_secs(10), commit).await.expect("a majority is back");
+}
 
 #[tokio::test]
 async fn orderly_reboots_beside_a_dead_acceptor_need_no_operator() {
@@ -48,7 +59,7 @@ async fn a_copy_from_an_orderly_stop_does_not_pass_for_the_disk_that_has_run_sin
 
 #[tokio::test]
 async fn acceptors_that_stopped_in_order_take_commits_before_any_controller_is_back() {
-    let cluster = Cluster::start_embedded().await;
+    let cluster = start_patient().await;
     let session = cluster.create_tenant("shop").await;
     session.execute("create table steps (step int)").await;
     let acceptors = ["acceptor-1", "acceptor-2", "acceptor-3"];
@@ -57,7 +68,7 @@ async fn acceptors_that_stopped_in_order_take_commits_before_any_controller_is_b
     }
     cluster.kill_node("controller-1").await;
     futures::future::join_all(acceptors.map(|node| cluster.start_node(node))).await;
-    session.execute("insert into steps values (1)").await;
+    commit_in_time(&session).await;
     // It needs the acceptors as witnesses, while they still hold their tickets.
     cluster.start_node("controller-1").await;
     cluster.silt("branch create shop/fork --from main").await;
@@ -66,14 +77,14 @@ async fn acceptors_that_stopped_in_order_take_commits_before_any_controller_is_b
 
 #[tokio::test]
 async fn a_restart_beside_a_dead_acceptor_needs_no_controller() {
-    let cluster = Cluster::start_embedded().await;
+    let cluster = start_patient().await;
     let session = cluster.create_tenant("shop").await;
     session.execute("create table steps (step int)").await;
     cluster.kill_node("acceptor-3").await;
     cluster.silt("node stop acceptor-1").await;
     cluster.kill_node("controller-1").await;
     cluster.start_node("acceptor-1").await;
-    session.execute("insert into steps values (1)").await;
+    commit_in_time(&session).await;
     assert_eq!(session.number("select count(*) from steps").await, 1);
 }
 
@@ -122,7 +133,7 @@ async fn a_ticket_is_of_no_use_once_an_earlier_copy_has_run_without_the_catalog(
 /// The frozen peer holds each start up before it has spent its ticket.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stop_during_a_start_needs_no_operator() {
-    let cluster = Cluster::start_embedded().await;
+    let cluster = start_patient().await;
     let session = cluster.create_tenant("shop").await;
     session.execute("create table steps (step int)").await;
     cluster.pause_node("acceptor-3");
@@ -136,7 +147,7 @@ async fn a_stop_during_a_start_needs_no_operator() {
         cluster.try_silt("node stop acceptor-1").await;
         start.wait().await.unwrap();
         cluster.start_node("acceptor-1").await;
-        session.execute("insert into steps values (1)").await;
+        commit_in_time(&session).await;
         until("the ticket is spent", async || !opened.exists()).await;
     }
     cluster.resume_node("acceptor-3");
