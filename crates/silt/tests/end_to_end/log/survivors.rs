@@ -154,10 +154,11 @@ pub(super) async fn strand(cluster: Cluster, tail: Tail) -> Cluster {
         cluster.silt("branch cleanup shop/main").await;
     }
     if tail.is_deposed() {
-        let mut end = start;
-        while end <= first {
-            end = write(&cluster, "rival", "never acknowledged").await;
+        let mut count = 1;
+        while write(&cluster, "rival", "never acknowledged").await <= first {
+            count += 1;
         }
+        let end = write(&cluster, "rival", &format!("{count} in all")).await;
         let rival = cluster.api().await.branch("shop", "rival").await.unwrap().timeline;
         wal = insider.wal(rival, start, end).await;
     } else {

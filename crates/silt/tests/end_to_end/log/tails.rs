@@ -276,9 +276,10 @@ async fn a_tail_that_cannot_be_checked_gets_a_branch_of_its_own() {
     write(&cluster, tail, "new").await;
     restart_page_servers(&cluster).await;
     assert_eq!(notes(&cluster, "main").await, ["old", "first"]);
-    let mut set_aside = notes(&cluster, tail).await;
-    set_aside.dedup_by(|one, other| one == other && one == "never acknowledged");
-    assert_eq!(set_aside, ["old", "never acknowledged", "new"]);
+    let set_aside = notes(&cluster, tail).await;
+    let rivals = vec!["never acknowledged"; set_aside.len() - 3];
+    let count = format!("{} in all", rivals.len());
+    assert_eq!(set_aside, [&["old"][..], &rivals, &[&count, "new"]].concat());
     cluster.silt("scrub shop").await;
     cluster.silt(&format!("branch delete shop/{tail}")).await;
 }
