@@ -129,11 +129,11 @@ impl Eras {
         dropped.or_else(|| later.find(|era| era.since.is_none()))
     }
 
-    /// Whether the lineage has left no commit behind from `time` on, by any clock.
+    /// Whether the lineage has left no commit behind from `time` on, by any clock. Gaps do not count:
+    /// all heirs of a timeline have the same, and each checks its own.
     pub fn are_all_over_by(&self, time: Timestamp) -> bool {
         self.eras.iter().all(|era| era.until <= time)
             && self.margins.iter().all(|margin| margin.times.end <= time)
-            && self.gaps.iter().all(|gap| gap.times.end <= time)
     }
 
     pub fn margins_around(&self, time: Timestamp) -> impl Iterator<Item = &Margin> {

@@ -362,8 +362,12 @@ async fn what_the_first_release_left_behind_stays_refused_after_more_restores() 
     shop.forget_eras().await;
     shop.fork("child", "main", None).await.unwrap();
     shop.restore("main", first, "newer").await.unwrap();
-    for branch in ["main", "child", "old"] {
-        assert_fails(shop.shown(branch, second).await, NotKept, "shop/older has it");
+    // The answer is the same before and after the timeline that `main` left is reclaimed.
+    for pause in [0, 3] {
+        tokio::time::sleep(Duration::from_secs(pause)).await;
+        for branch in ["main", "child", "old"] {
+            assert_fails(shop.shown(branch, second).await, NotKept, "shop/older has it");
+        }
     }
     assert_eq!(shop.shown_by_refusal("older", second, NotKept).await, "1,2");
 }
