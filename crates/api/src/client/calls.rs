@@ -79,8 +79,10 @@ impl Client {
     }
 
     pub async fn create_token(&self, request: &CreateToken) -> Result<Token> {
-        let patience = if request.from.is_some() { patiently } else { nothing };
-        self.call(Method::POST, &["tokens"], |call| patience(call).json(request)).await
+        if request.from.is_none() {
+            return self.call(Method::POST, &["tokens"], json(request)).await;
+        }
+        self.for_slow_work().call(Method::POST, &["tokens"], |it| patiently(it).json(request)).await
     }
 
     pub async fn tokens(&self) -> Result<Vec<Token>> {
@@ -95,7 +97,8 @@ impl Client {
 /// Tenants.
 impl Client {
     pub async fn create_tenant(&self, request: &CreateTenant) -> Result<Tenant> {
-        self.call(Method::POST, &["tenants"], json(request)).await
+        // It may wait for `initdb`.
+        self.for_slow_work().call(Method::POST, &["tenants"], json(request)).await
     }
 
     pub async fn tenant(&self, tenant: &str) -> Result<Tenant> {

@@ -53,6 +53,8 @@ pub struct Client {
     controllers: Arc<Controllers>,
     token: Option<Arc<str>>,
     retry_for: Duration,
+    /// Whether `retry_for` counts from the first failure, and not from the first attempt.
+    is_slow_by_right: bool,
     shows_unconfirmed: bool,
 }
 
@@ -78,6 +80,7 @@ impl Client {
             controllers: Arc::new(Controllers::new(urls)?),
             token: options.token.map(Arc::from),
             retry_for: options.retry_for,
+            is_slow_by_right: false,
             shows_unconfirmed: false,
         })
     }
@@ -85,6 +88,11 @@ impl Client {
     /// The same client with another patience. Zero tries each controller once.
     pub fn retrying_for(&self, retry_for: Duration) -> Self {
         Self { retry_for, ..self.clone() }
+    }
+
+    /// For a request that can rightly outlast `retry_for`, and so would never be repeated.
+    fn for_slow_work(&self) -> Self {
+        Self { is_slow_by_right: true, ..self.clone() }
     }
 
     /// The same client with other credentials.
@@ -115,7 +123,7 @@ impl Client {
         mut attempt: impl FnMut(RequestBuilder) -> F,
     ) -> Result<T> {
         let key = (method != Method::GET).then(|| format!("{:032x}", rand::random::<u128>()));
-        let began = Instant::now();
+        let mut began = (!self.is_slow_by_right).then(Instant::now);
         let mut pause = PAUSE_MIN;
         let subject = match path {
             ["tenants", subject, ..] | ["imports", _, "pieces", subject] => Some(*subject),
@@ -144,6 +152,7 @@ impl Client {
             // A controller with old secrets refuses a good token, so a refusal is final only if
             // they all refuse.
             let is_final = !failures.iter().any(Error::is_retryable);
+            let began = began.get_or_insert_with(Instant::now);
             if is_final || began.elapsed() + pause > self.retry_for {
                 let refusal = failures.iter().position(|error| !error.is_retryable());
                 return Err(failures.swap_remove(refusal.unwrap_or(order.len() - 1)));
@@ -200,4 +209,47 @@ fn unreachable(error: reqwest::Error) -> Error {
         cause = deeper;
     }
     Error::unavailable(format_args!("cannot reach the controller at {address}: {cause}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use super::*;
+    use crate::{CreateTenant, CreateToken};
+
+    const RETRY_FOR: Duration = Duration::from_secs(1);
+
+    /// Its controller fails late with a retryable error, and then refuses for good.
+    fn client_of_a_slow_controller() -> Client {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let options = ClientOptions::new(&format!("http://{}", listener.local_addr().unwrap()));
+        std::thread::spawn(move || {
+            for (delay, status) in [(RETRY_FOR, 503), (Duration::ZERO, 418)] {
+                let (mut socket, _) = listener.accept().unwrap();
+                socket.read_exact(&mut [0]).unwrap();
+                std::thread::sleep(delay);
+                write!(socket, "HTTP/1.1 {status} \r\nconnection: close\r\n").unwrap();
+                write!(socket, "content-length: 0\r\n\r\n").unwrap();
+                socket.read_to_end(&mut Vec::new()).ok();
+            }
+        });
+        Client::new(options).unwrap().retrying_for(RETRY_FOR)
+    }
+
+    #[tokio::test]
+    async fn slow_work_is_repeated_although_its_first_attempt_outlasts_the_patience() {
+        let [one, two, three] = [(); 3].map(|()| client_of_a_slow_controller());
+        let token = CreateToken { from: Some("masked".into()), ..Default::default() };
+        let tenant = CreateTenant::named("shop");
+        let (token, tenant, read) = tokio::join!(
+            one.create_token(&token),
+            two.create_tenant(&tenant),
+            three.tenant("shop")
+        );
+        for repeated in [token.map(drop), tenant.map(drop)] {
+            assert!(repeated.unwrap_err().to_string().contains("418"));
+        }
+        assert!(read.map(drop).unwrap_err().to_string().contains("503"));
+    }
 }

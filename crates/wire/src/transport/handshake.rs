@@ -294,6 +294,30 @@ pub fn keep_alive(socket: &TcpStream) -> std::io::Result<()> {
 /// Bounds the wait for a peer to take what was sent. A relayed session has no such bound, since a
 /// busy backend or a slow client may rightly leave its input unread for hours.
 pub(super) fn limit_silence(socket: &TcpStream, protocol: Protocol) -> std::io::Result<()> {
-    let limit = (protocol != crate::protocol::compute::SESSION).then_some(SILENCE_MAX);
-    SockRef::from(socket).set_tcp_user_timeout(limit)
+    let socket = SockRef::from(socket);
+    if protocol == crate::protocol::compute::SESSION {
+        return socket.set_tcp_user_timeout(None);
+    }
+    // The limit counts from the last answer, and overrides the number of probes. So they must begin
+    // well before it, or one lost probe would end a long call.
+    let probes = TcpKeepalive::new().with_time(SILENCE_MAX / 5).with_interval(SILENCE_MAX / 10);
+    socket.set_tcp_keepalive(&probes)?;
+    socket.set_tcp_user_timeout(Some(SILENCE_MAX))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_idle_connection_is_probed_several_times_before_it_is_given_up() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        keep_alive(&stream).unwrap();
+        limit_silence(&stream, Protocol { role: crate::Role::Compute, number: 0 }).unwrap();
+        let socket = SockRef::from(&stream);
+        let fifth_probe =
+            socket.tcp_keepalive_time().unwrap() + 4 * socket.tcp_keepalive_interval().unwrap();
+        assert!(fifth_probe < socket.tcp_user_timeout().unwrap().unwrap());
+    }
 }
