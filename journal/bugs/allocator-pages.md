@@ -41,3 +41,16 @@ The peak has not been measured since. One run of the ten loads broke off on an o
 The run with 20 GiB has not been repeated either.
 
 **Measured on `8f777772`: still open.** In one run of the script, the peak was 1,357 MiB against a limit of 1,280. The load of 20 GiB was not repeated.
+
+Two more runs of that build had the cluster's directory in memory, on 32 cores under a load of 150 to 290. Neither was followed to its end, and the load differed between them.
+
+| | Peak, in MiB |
+|---|---|
+| As built | 1,988 |
+| `MIMALLOC_PURGE_DELAY=0` | 1,463 |
+
+So giving freed memory back at once does not mend it, though the allocator's delay of a second seems to be a large part. Nor can fewer merges: the bounds on work add up to 704 MiB, where the limit has 512.
+Those are 256 for merges, 128 for uploads, 64 for flushes and 256 for WAL that is being decoded. Only the cache gives way, here by 205 MiB at most.
+The runtimes `layers` and `ingest` also lack the main one's limit on threads for files, and had 59 and 43 threads near the peak. No profile of the heap was taken.
+
+**Not tried:** letting memtables give way as the cache does, and limiting those threads. Both change when ingest waits, and need measuring on a quiet machine.
