@@ -61,15 +61,16 @@ exists() {
 # A token with --from cannot use the fork of an earlier token, so it takes a name of its own.
 # It keeps that name once the other fork has expired.
 choose_name() {
-  local own
+  local own former_parent
   own=$(printf '%s\n%s' "$digest" "$SILT_TOKEN" | sha256sum)
   own=${name:0:110}-${own:0:8}
   if call not_found GET "$branches/$own"; then
     name=$own
-  elif exists && is_ours && jq -e '.url | not' "$work/reply" >/dev/null &&
+  elif exists && is_ours && jq -e '.url | not' "$work/reply" >/dev/null && former_parent=$(parent) &&
     ! call '.*' GET "$branches/$name/url" && [ "$(jq -r .code "$work/reply")" = denied ]; then
     echo "This token cannot use $TENANT/$name, which is left to expire. Its own fork is $own."
     name=$own
+    FROM=${FROM:-$former_parent}
   fi
 }
 

@@ -100,13 +100,14 @@ async fn the_github_action_touches_no_branch_that_it_did_not_make() {
 async fn the_github_action_follows_inputs_that_change() {
     let (cluster, variables) = demo_cluster().await;
     let token = cluster.silt("token create --tenant demo --forks-only").await;
-    let action = async |action: &str, from: &str, ttl: &str| {
+    let action_by = async |token: &str, action: &str, from: &str, ttl: &str| {
         let mut script = Command::new(repository_file("integrations/github-action/branch.sh"));
-        script.env("SILT_URL", format!("{}/", variables[0].1)).env("SILT_TOKEN", &token);
+        script.env("SILT_URL", format!("{}/", variables[0].1)).env("SILT_TOKEN", token);
         script.envs([("ACTION", action), ("TENANT", "demo"), ("BRANCH", "pr-7")]);
         script.env("GITHUB_OUTPUT", cluster.dir().join("outputs"));
         run(script.envs([("FROM", from), ("TTL_SECONDS", ttl)])).await
     };
+    let action = async |action, from, ttl| action_by(&token, action, from, ttl).await;
     let count = async || cluster.connect("demo/pr-7").await.rows("table reviews").await.len();
     action("reset", "main", "600").await.success();
     // The second parent has the name of the first, which is deleted.
@@ -130,6 +131,12 @@ async fn the_github_action_follows_inputs_that_change() {
     assert!(refusal.code == Some(1) && refusal.stdout.contains("fork of masked"), "{refusal:?}");
     action("delete", "main", "600").await.success();
     api.branch("demo", "pr-7").await.unwrap_err();
+
+    // A token that cannot use an earlier one's fork makes its own, of the same parent.
+    action_by(&variables[1].1, "create", "masked", "600").await.success();
+    action("reset", "", "600").await.success();
+    let forks = api.all_branches("demo", "pr-7").await.unwrap();
+    assert_eq!(Vec::from_iter(forks.into_iter().filter_map(|it| it.parent)), ["masked"; 2]);
 }
 
 #[tokio::test]
