@@ -193,8 +193,10 @@ impl Branch {
     }
 
     /// Whether it goes on writing when the tenant's other branches have used up its storage.
+    /// No forks-only token can use such a branch, though it can make a fork called `main`.
     pub fn is_production(&self) -> bool {
-        !self.is_fork() || self.safeguards.is_protected
+        let Safeguards { is_protected, was_protected, is_by_forks_only, .. } = self.safeguards;
+        is_protected || self.name == FIRST_BRANCH && (was_protected || !is_by_forks_only)
     }
 
     /// Whether a deletion keeps it for a while.

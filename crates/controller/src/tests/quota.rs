@@ -1,4 +1,4 @@
-//! A tenant's limit of branches.
+//! A tenant's limits.
 
 use silt_api::{CreateBranch, FIRST_BRANCH};
 use silt_base::ErrorKind;
@@ -43,4 +43,18 @@ async fn a_controller_learns_that_another_has_used_up_the_room() {
     while fork(controller, tenant, false).await {}
     let made = controller.rows.all(Branch::of(tenant.facts.id)).await.unwrap().len();
     assert!(made < LIMIT + LIMIT / 5, "{made}");
+}
+
+#[tokio::test]
+async fn a_main_that_was_forked_is_production_unless_a_forks_only_token_can_use_it() {
+    let Fixture { controller, tenant, .. } = &Fixture::new().await;
+    let wanted = CreateBranch::fork("next", FIRST_BRANCH);
+    let mut branch = controller.branches.create(tenant, &wanted, RequestId::new(2)).await.unwrap();
+    assert!(!branch.is_production());
+    branch.name = FIRST_BRANCH.into();
+    assert!(branch.is_production());
+    branch.safeguards.is_by_forks_only = true;
+    assert!(!branch.is_production());
+    branch.safeguards.was_protected = true;
+    assert!(branch.is_production());
 }
