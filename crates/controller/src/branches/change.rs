@@ -55,32 +55,33 @@ impl Branches {
     /// The old state of a branch that was ever protected can be undeleted, under another name.
     pub async fn reset(&self, path: BranchPath<'_>, request: RequestId) -> Result<Branch> {
         let begin = self.rows.transact(|transaction| async move {
-            if Receipt::find(&transaction, request).await?.is_none() {
-                let (branch, old) = self.open(&transaction, path).await?;
-                request.caller.require_access(&branch)?;
-                let orphaned = branch.parent.as_ref().map_or(", and it has no parent", |_| "");
-                check_unprotected(path, &branch, &format!("reset{orphaned}"))?;
-                path.tenant.check_alive(&transaction).await?.check_room_to_reset()?;
-                Box::pin(self.check_replaceable(&branch, &old)).await?;
-                if branch.safeguards.was_protected {
-                    self.quota.grant(path.tenant, request.caller).await?;
-                }
-                let (parent, timeline) = self.open_parent(&transaction, path, &branch).await?;
-                let (by, from) = (request.caller, (&parent, &timeline));
-                let (head, eras) = self.rewind_point(&transaction, by, &branch, from, None).await?;
-                let child = history::add_fork(&transaction, &head);
-                eras.inherit(&transaction, &child);
-                let timeline = child.id;
-                let change = Change::Replace { timeline, forked_at: head.position, keep_as: None };
-                record(&transaction, branch.rewound(), change);
-                transaction.put(&Receipt::new(request));
-                let detail = format_args!("to {} at {}", parent.name, head.position);
-                path.audit(request, "branch.reset").with_detail(detail).record(&transaction);
+            if let Some(receipt) = Receipt::find(&transaction, request).await? {
+                return Ok(receipt);
             }
-            Ok(())
+            let (branch, old) = self.open(&transaction, path).await?;
+            request.caller.require_access(&branch)?;
+            let orphaned = branch.parent.as_ref().map_or(", and it has no parent", |_| "");
+            check_unprotected(path, &branch, &format!("reset{orphaned}"))?;
+            path.tenant.check_alive(&transaction).await?.check_room_to_reset()?;
+            Box::pin(self.check_replaceable(&branch, &old)).await?;
+            if branch.safeguards.was_protected {
+                self.quota.grant(path.tenant, request.caller).await?;
+            }
+            let (parent, timeline) = self.open_parent(&transaction, path, &branch).await?;
+            let (by, from) = (request.caller, (&parent, &timeline));
+            let (head, eras) = self.rewind_point(&transaction, by, &branch, from, None).await?;
+            let child = history::add_fork(&transaction, &head);
+            eras.inherit(&transaction, &child);
+            let timeline = child.id;
+            let change = Change::Replace { timeline, forked_at: head.position, keep_as: None };
+            let receipt = Receipt::about(request, branch.id);
+            record(&transaction, branch.rewound(), change);
+            transaction.put(&receipt);
+            let detail = format_args!("to {} at {}", parent.name, head.position);
+            path.audit(request, "branch.reset").with_detail(detail).record(&transaction);
+            Ok(receipt)
         });
-        begin.await?;
-        self.get(path).await
+        path.check_same(&begin.await?, self.get(path).await?)
     }
 
     /// Returns the restored branch, and the one that keeps the state before.
@@ -95,7 +96,8 @@ impl Branches {
         let kept = BranchPath { name: &keep_as, ..path };
         let begin = self.rows.transact(|transaction| async move {
             if let Some(receipt) = Receipt::find(&transaction, request).await? {
-                return Ok(receipt.made.unwrap_or_default());
+                let annex = Receipt::annex_of(&transaction, request).await?;
+                return Ok((receipt.made.unwrap_or_default(), annex));
             }
             if transaction.get(&kept.key()).await?.is_some() {
                 return Err(taken(kept));
@@ -115,14 +117,20 @@ impl Branches {
             let child = history::add_fork(&transaction, &point);
             eras.inherit(&transaction, &child);
             let now = Box::pin(self.history.clocks.now()).await?;
-            record_restore(&transaction, self.rows.clock(), branch, &child, kept.name, now);
+            let id = branch.id;
+            let keeper =
+                record_restore(&transaction, self.rows.clock(), branch, &child, kept.name, now);
+            let annex = Receipt::annex(request, format_args!("{id} {keeper}"));
+            transaction.put(&annex);
             transaction.put(&Receipt { made: Some(kept.name.into()), ..Receipt::new(request) });
             let detail = format_args!("to {}, keeping {}", point.position, kept.name);
             path.audit(request, "branch.restore").with_detail(detail).record(&transaction);
-            Ok(kept.name.to_owned())
+            Ok((kept.name.to_owned(), annex))
         });
-        let name = &begin.await?;
-        Ok((self.get(path).await?, self.get(BranchPath { name, ..path }).await?))
+        let (name, annex) = &begin.await?;
+        let (branch, kept) =
+            (path.check_same(annex, self.get(path).await?)?, BranchPath { name, ..path });
+        Ok((branch, kept.check_same(annex, self.get(kept).await?)?))
     }
 
     /// Takes steps 2 and 3 of the branch's change, if it has one.
@@ -426,6 +434,7 @@ async fn take_heir(
     history::row_of(transaction, TimelineRef { tenant: old.tenant.id, id }).await.map(Some)
 }
 
+/// Returns the id of the branch that keeps the state before.
 fn record_restore(
     transaction: &Transaction,
     clock: &Clock,
@@ -433,7 +442,8 @@ fn record_restore(
     child: &Timeline,
     keep_as: &str,
     now: Now,
-) {
+) -> BranchId {
+    let id = BranchId::generate();
     // Or a restore would be a way to put production's latest writes where they can be purged.
     let is_long_lived = branch.is_worth_keeping(clock);
     let safeguards = Safeguards { is_protected: false, is_long_lived, ..branch.safeguards };
@@ -445,7 +455,7 @@ fn record_restore(
         safeguards,
         label: None,
         name: keep_as.to_owned(),
-        id: BranchId::generate(),
+        id,
         salt: rand::random(),
         // A reset of the keeper refuses the times from here on, so this must not be too late.
         created_at: now.earliest(),
@@ -459,4 +469,5 @@ fn record_restore(
         keep_as: Some(keep_as.to_owned()),
     };
     record(transaction, branch.rewound(), change);
+    id
 }

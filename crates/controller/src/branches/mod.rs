@@ -58,6 +58,16 @@ impl BranchPath<'_> {
         AuditEntry::new(Some(request.caller), action, self.name).of(&self.tenant.facts)
     }
 
+    /// `named` has this name now. Fails if the request of `receipt` was about an earlier branch.
+    pub fn check_same(&self, receipt: &Receipt, named: Branch) -> Result<Branch> {
+        match receipt.is_about(named.id) {
+            true => Ok(named),
+            false => Err(Error::not_found(format_args!(
+                "that request took effect on an earlier branch {self}, which was deleted"
+            ))),
+        }
+    }
+
     fn not_found(&self) -> Error {
         Error::not_found(format_args!("there is no branch {self}"))
     }
@@ -175,10 +185,8 @@ impl Branches {
             )?;
             match (receipt, existing) {
                 (Some(receipt), named) => {
-                    // Silt 0.2 did not note which branch it made.
-                    let is_it = |it: &Branch| receipt.made.is_none_or(|id| id == it.id.to_string());
-                    let made = named.filter(is_it);
-                    return Ok((made.ok_or_else(|| path.not_found())?, None, None, None));
+                    let named = named.ok_or_else(|| path.not_found())?;
+                    return Ok((path.check_same(&receipt, named)?, None, None, None));
                 }
                 (None, Some(_)) => return Err(taken(path)),
                 (None, None) => {}
@@ -221,8 +229,7 @@ impl Branches {
             branch.safeguards.is_by_forks_only = request.caller.is_forks_only;
             branch.safeguards.made_by = request.caller.source.and(Some(request.caller.token));
             put_branch(&transaction, &branch);
-            transaction
-                .put(&Receipt { made: Some(branch.id.to_string()), ..Receipt::new(request) });
+            transaction.put(&Receipt::about(request, branch.id));
             let detail = format_args!("from {} at {}", from.name, point.position);
             path.audit(request, "branch.create").with_detail(detail).record(&transaction);
             // Has the row remembered, for the wake or the deletion that follows.

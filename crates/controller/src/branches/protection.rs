@@ -84,15 +84,16 @@ impl Branches {
         let update = self.rows.transact(|transaction| async move {
             let mut branch = self.settled(&transaction, path).await?;
             request.caller.require_access(&branch)?;
-            if Receipt::find(&transaction, request).await?.is_none() {
-                expiry(&branch).inspect(|task| transaction.delete(task.key()));
-                let detail = change(&mut branch)?;
-                assert!(!(branch.safeguards.is_protected && branch.expires_at.is_some()));
-                transaction.put_settings(&branch);
-                expiry(&branch).iter().chain(task).for_each(|task| transaction.put(task));
-                transaction.put(&Receipt::new(request));
-                path.audit(request, action).with_detail(detail).record(&transaction);
+            if let Some(receipt) = Receipt::find(&transaction, request).await? {
+                return path.check_same(&receipt, branch);
             }
+            expiry(&branch).inspect(|task| transaction.delete(task.key()));
+            let detail = change(&mut branch)?;
+            assert!(!(branch.safeguards.is_protected && branch.expires_at.is_some()));
+            transaction.put_settings(&branch);
+            expiry(&branch).iter().chain(task).for_each(|task| transaction.put(task));
+            transaction.put(&Receipt::about(request, branch.id));
+            path.audit(request, action).with_detail(detail).record(&transaction);
             Ok(branch)
         });
         update.await

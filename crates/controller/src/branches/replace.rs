@@ -33,7 +33,10 @@ impl Branches {
             let tenant = path.tenant.check_alive(&transaction).await?;
             match (Receipt::find(&transaction, request).await?, transaction.get(&path.key()).await?)
             {
-                (Some(_), made) => return Ok((made.ok_or_else(|| path.not_found())?, None)),
+                (Some(receipt), named) => {
+                    let named = named.ok_or_else(|| path.not_found())?;
+                    return Ok((path.check_same(&receipt, named)?, None));
+                }
                 (None, Some(_)) => return Err(taken(path)),
                 (None, None) => {}
             }
@@ -62,7 +65,7 @@ impl Branches {
             };
             transaction.put(&timeline);
             put_branch(&transaction, &branch);
-            transaction.put(&Receipt::new(request));
+            transaction.put(&Receipt::about(request, branch.id));
             path.audit(request, "branch.create").with_detail("empty").record(&transaction);
             Ok((branch, Some(grant)))
         });
@@ -94,8 +97,8 @@ impl Branches {
             return Err(Error::invalid(format_args!("{path} cannot replace itself")));
         }
         let begin = self.rows.transact(|transaction| async move {
-            if Receipt::find(&transaction, request).await?.is_some() {
-                return Ok(());
+            if let Some(receipt) = Receipt::find(&transaction, request).await? {
+                return Ok(receipt);
             }
             let (branch, old) = self.open(&transaction, path).await?;
             if if_first_of.is_some_and(|tenant| tenant != old.tenant.id || old.parent.is_some()) {
@@ -115,6 +118,7 @@ impl Branches {
             eras.inherit(&transaction, &child);
             let change =
                 Change::Replace { timeline: child.id, forked_at: head.position, keep_as: None };
+            let receipt = Receipt::about(request, branch.id);
             // Tokens for `branch` may follow only what is masked, and has nothing of the tenant's past.
             let keeps_tokens = wanted.masked && other.safeguards.is_staging;
             record(&transaction, if keeps_tokens { branch } else { branch.rewound() }, change);
@@ -124,15 +128,15 @@ impl Branches {
                 // The deletion would drop the half-loaded states too, but may finish after `change`.
                 transaction.put(&Timeline { horizon: Lsn::MAX, ..timeline });
             }
-            transaction.put(&Receipt::new(request));
+            transaction.put(&receipt);
             let detail = format_args!("with {} at {}", with.name, head.position);
             path.audit(request, "branch.replace").with_detail(detail).record(&transaction);
-            Ok(())
+            Ok(receipt)
         });
-        begin.await?;
+        let receipt = begin.await?;
         // If the purge cannot finish now, a task finishes it, and the replacement need not wait.
         self.finish_change(path.tenant.facts.id, with.name).await.ok();
-        let replaced = self.get(path).await?;
+        let replaced = path.check_same(&receipt, self.get(path).await?)?;
         let record = Box::pin(self.history.search.record_load(&replaced));
         if !matches!(tokio::time::timeout(RECORD_PATIENCE, record).await, Ok(Ok(()))) {
             tracing::warn!(%path, "only the catalog knows of this load until its next snapshot");

@@ -19,6 +19,8 @@ impl Branches {
             let branch = self.settled(&transaction, path).await?;
             request.caller.require_access(&branch)?;
             if let Some(receipt) = Receipt::find(&transaction, request).await? {
+                let annex = Receipt::annex_of(&transaction, request).await?;
+                let branch = path.check_same(&annex, branch)?;
                 let ids = receipt.made.iter().flat_map(|ids| ids.split_whitespace());
                 return Ok((branch, ids.map(str::parse).collect::<Result<_>>()?, None));
             }
@@ -41,6 +43,7 @@ impl Branches {
             transaction.put(&branch);
             let made = Some(old.iter().map(|id| format!("{id} ")).collect());
             transaction.put(&Receipt { made, ..Receipt::new(request) });
+            transaction.put(&Receipt::annex(request, branch.id));
             path.audit(request, "branch.rotate-password").record(&transaction);
             Ok((branch, old, Some(task)))
         });

@@ -23,8 +23,8 @@ impl Branches {
         check_branch_name(target.name)?;
         let undelete = self.rows.transact(|transaction| async move {
             let tenant = path.tenant.check_alive(&transaction).await?;
-            if Receipt::find(&transaction, request).await?.is_some() {
-                return self.settled(&transaction, target).await;
+            if let Some(receipt) = Receipt::find(&transaction, request).await? {
+                return target.check_same(&receipt, self.settled(&transaction, target).await?);
             }
             // A deletion that is still under way leaves its row when it finishes.
             self.finish_change(path.tenant.facts.id, path.name).await?;
@@ -58,7 +58,7 @@ impl Branches {
                 ..deleted.branch
             };
             put_branch(&transaction, &branch);
-            transaction.put(&Receipt::new(request));
+            transaction.put(&Receipt::about(request, branch.id));
             let detail = format_args!("{} was deleted at {}", path.name, deleted.deleted_at);
             target.audit(request, "branch.undelete").with_detail(detail).record(&transaction);
             Ok(branch)

@@ -106,7 +106,7 @@ async fn update_branch(
             Some(ttl) => branches.set_time_to_live(on.path(), ttl, request).await,
             None => {
                 let branch = branches.get(on.path()).await?;
-                rows.put_receipt(request).await.map(|()| branch)
+                on.path().check_same(&rows.put_receipt(request, &branch).await?, branch)
             }
         }
     };
@@ -274,7 +274,7 @@ async fn get_lsn(
     Ok(Json(Position { lsn: point.position }))
 }
 
-/// With its URL, if the caller may have that. Even a repeat of a request can meet another's branch.
+/// With its URL, if the caller may have that.
 pub fn show_to(
     controller: &Shared,
     caller: Caller,

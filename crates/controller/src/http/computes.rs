@@ -48,11 +48,16 @@ async fn start_compute(
         let request = on.call.request.with_body(&wanted);
         let find = |transaction| async move { Receipt::find(&transaction, request).await };
         let wake = || async {
-            if rows.transact(find).await?.is_some_and(|receipt| receipt.body.is_none()) {
+            let receipt = rows.transact(find).await?;
+            if receipt.as_ref().is_some_and(|receipt| receipt.body.is_none()) {
                 return Err(Error::conflict("this Idempotency-Key was used for a takeover"));
             }
+            let mut branch = controller.branches.get(on.path()).await?;
+            if let Some(receipt) = &receipt {
+                branch = on.path().check_same(receipt, branch)?;
+            }
             let woken = controller.waker.wake(on.path(), Occasion::Start(request)).await?;
-            rows.put_receipt(request).await.map(|()| woken)
+            rows.put_receipt(request, &branch).await.map(|_| woken)
         };
         rows.answer(request, wake).await?
     };

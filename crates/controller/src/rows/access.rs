@@ -1,5 +1,6 @@
 //! Rows about the API's callers: their tokens, and the requests that they may repeat.
 
+use std::fmt::Display;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
@@ -237,7 +238,7 @@ impl RequestId {
 pub struct Receipt {
     pub request: u128,
     pub written_at: Timestamp,
-    /// A name that the request made up, which its repeats must give too.
+    /// What its repeats must give too: mostly the id of what it [was about](Receipt::about).
     pub made: Option<String>,
     /// The digest of the request's body.
     pub body: Option<[u8; 16]>,
@@ -248,6 +249,26 @@ impl Receipt {
     pub fn new(request: RequestId) -> Self {
         let RequestId { id: request, body, .. } = request;
         Self { request, written_at: Timestamp::now(), made: None, body, refusal: None }
+    }
+
+    /// Notes the id of the branch or tenant that `request` acted on, since a name can pass to another.
+    pub fn about(request: RequestId, id: impl Display) -> Self {
+        Self { made: Some(id.to_string()), ..Self::new(request) }
+    }
+
+    /// Like [`Receipt::about`], for a request whose own receipt holds something else that Silt 0.2
+    /// reads. This one goes beside it, under another key.
+    pub fn annex(request: RequestId, ids: impl Display) -> Self {
+        Self { request: !request.id, ..Self::about(request, ids) }
+    }
+
+    pub async fn annex_of(transaction: &Transaction, request: RequestId) -> Result<Self> {
+        Ok(transaction.get(&Self::at(!request.id)).await?.unwrap_or_else(|| Self::new(request)))
+    }
+
+    /// Silt 0.2 noted no ids, so its receipts are about whatever has the name.
+    pub fn is_about(&self, id: impl Display) -> bool {
+        self.made.as_ref().is_none_or(|ids| ids.split(' ').any(|it| it == id.to_string()))
     }
 
     /// The receipt of an earlier coming of `request`. Refuses a key that came with another body,
@@ -283,15 +304,17 @@ impl Rows {
         Ok(request.arrived.is_some() && self.transact(find).await?.is_some())
     }
 
-    /// For a request whose effect is no one transaction, and is safe to repeat.
-    pub async fn put_receipt(&self, request: RequestId) -> Result<()> {
+    /// For a request whose effect is no one transaction, and is safe to repeat. Returns the receipt of
+    /// its first coming.
+    pub async fn put_receipt(&self, request: RequestId, branch: &Branch) -> Result<Receipt> {
+        let new = &Receipt::about(request, branch.id);
         let put = |transaction| async move {
-            if Receipt::find(&transaction, request).await?.is_none() {
-                transaction.put(&Receipt::new(request));
-            }
-            Ok(())
+            Ok(Receipt::find(&transaction, request).await?.unwrap_or_else(|| {
+                transaction.put(new);
+                new.clone()
+            }))
         };
-        if request.arrived.is_some() { self.transact(put).await } else { Ok(()) }
+        if request.arrived.is_some() { self.transact(put).await } else { Ok(new.clone()) }
     }
 
     /// Has `act` answer `request`, and makes a refusal final: another copy of the request may be

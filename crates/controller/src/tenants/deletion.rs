@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use silt_api::{Timestamp, UndeleteTenant};
 use silt_base::{Error, Result, TenantId};
 
-use super::{Tenants, taken};
+use super::{Tenants, check_same, taken};
 use crate::rows::{
     AuditEntry, Branch, Caller, DeletedTenant, Receipt, RequestId, Row, Tenant, TenantFacts,
     Transaction, Work,
@@ -105,7 +105,7 @@ impl Tenants {
         let undelete = self.rows.transact(|transaction| async move {
             let live = transaction.get(&Tenant::at(name)).await?;
             match (Receipt::find(&transaction, request).await?, live) {
-                (Some(_), made) => return made.ok_or_else(|| Tenant::not_found(name)),
+                (Some(receipt), named) => return check_same(&receipt, name, named),
                 (None, Some(other)) => return Err(taken(&other)),
                 (None, None) => {}
             }
@@ -123,7 +123,7 @@ impl Tenants {
             transaction.put(&tenant);
             transaction.put(&Work::CheckStorage(tenant.facts.clone()).now());
             transaction.put(&Work::FinishTenantDeletion(tenant.facts.clone()).now());
-            transaction.put(&Receipt::new(request));
+            transaction.put(&Receipt::about(request, tenant.facts.id));
             tenant.audit(request, "tenant.undelete").record(&transaction);
             Ok(tenant)
         });

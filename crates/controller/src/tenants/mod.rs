@@ -93,7 +93,7 @@ impl Tenants {
         let create = self.rows.transact(|transaction| async move {
             let (receipt, key) = (Receipt::find(&transaction, request), tenant.key());
             match tokio::try_join!(receipt, transaction.get(&key))? {
-                (Some(_), made) => return made.ok_or_else(|| Tenant::not_found(&wanted.name)),
+                (Some(receipt), named) => return check_same(&receipt, &wanted.name, named),
                 (None, Some(other)) => return Err(taken(&other)),
                 (None, None) => {}
             }
@@ -110,7 +110,7 @@ impl Tenants {
             transaction.put(&Branch { safeguards: Safeguards::PROTECTED, ..first });
             transaction.put(&timeline);
             transaction.put(tenant);
-            transaction.put(&Receipt::new(request));
+            transaction.put(&Receipt::about(request, tenant.facts.id));
             let action = if tenant.owns_image { "tenant.import" } else { "tenant.create" };
             tenant.audit(request, action).record(&transaction);
             Ok(tenant.clone())
@@ -126,15 +126,26 @@ impl Tenants {
     ) -> Result<Tenant> {
         let update = self.rows.transact(|transaction| async move {
             let mut tenant = tenant.check_alive(&transaction).await?;
-            if Receipt::find(&transaction, request).await?.is_none() {
-                let detail = apply_settings(&transaction, &mut tenant, wanted);
-                transaction.put_settings(&tenant);
-                transaction.put(&Receipt::new(request));
-                tenant.audit(request, "tenant.update").with_detail(detail).record(&transaction);
+            if let Some(receipt) = Receipt::find(&transaction, request).await? {
+                return check_same(&receipt, &tenant.facts.name.clone(), Some(tenant));
             }
+            let detail = apply_settings(&transaction, &mut tenant, wanted);
+            transaction.put_settings(&tenant);
+            transaction.put(&Receipt::about(request, tenant.facts.id));
+            tenant.audit(request, "tenant.update").with_detail(detail).record(&transaction);
             Ok(tenant)
         });
         update.await
+    }
+}
+
+/// `named` has the name now. Fails unless it is the tenant that the request of `receipt` was about.
+fn check_same(receipt: &Receipt, name: &str, named: Option<Tenant>) -> Result<Tenant> {
+    match named.ok_or_else(|| Tenant::not_found(name))? {
+        tenant if receipt.is_about(tenant.facts.id) => Ok(tenant),
+        _ => Err(Error::not_found(format_args!(
+            "that request took effect on an earlier tenant {name}, which was deleted"
+        ))),
     }
 }
 

@@ -20,6 +20,7 @@ mod old_catalog;
 mod old_restores;
 mod operators;
 mod quota;
+mod repeats;
 mod restores;
 mod safeguards;
 mod scrubs;

@@ -346,11 +346,14 @@ impl Waker {
                 }
                 Occasion::Takeover(request) => {
                     let receipt = Receipt::find(&transaction, request).await?;
+                    let annex = Receipt::annex_of(&transaction, request).await?;
+                    path.check_same(&annex, branch.clone())?;
                     let (is_first, stops) = (receipt.is_none(), Some(branch.stops.to_string()));
                     let made = receipt.and_then(|it| it.made).or(stops.clone());
                     is_overtaken = made != stops;
                     transaction.put(&Receipt { made, ..Receipt::new(request) });
                     if is_first {
+                        transaction.put(&Receipt::annex(request, branch.id));
                         path.audit(request, "compute.takeover").record(&transaction);
                     }
                     self.reserve_writer(&transaction, timeline, is_first, hints).await

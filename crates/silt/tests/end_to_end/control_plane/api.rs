@@ -69,6 +69,24 @@ async fn a_repeated_request_changes_nothing_even_after_later_ones() {
     assert_ne!(create("third").await["url"], made["url"]);
     assert_eq!(delete().await, json!({}));
     shop.api.branch("shop", "work").await.unwrap();
+    assert_eq!(reset().await["code"], "not_found");
+
+    let requests = [
+        (Method::PATCH, "/work", json!({})),
+        (Method::POST, "/work/compute/start", json!({})),
+        (Method::POST, "/work/compute/start", json!({"takeover": true})),
+    ];
+    let repeat_all = async |code: Value| {
+        for (method, path, body) in requests.clone() {
+            let key = body.to_string();
+            assert_eq!(send(method, path, &key, body).await["code"], code, "{path} {key}");
+        }
+    };
+    repeat_all(Value::Null).await;
+    repeat_all(Value::Null).await;
+    shop.api.delete_branch("shop", "work").await.unwrap();
+    shop.fork("work", "main", None).await.unwrap();
+    repeat_all("not_found".into()).await;
 }
 
 #[tokio::test]
