@@ -9,7 +9,9 @@ use silt_wire::protocol::pages::Moment;
 
 use super::dates::{Saved, wrong_clock};
 use super::{History, Point};
-use crate::rows::{Branch, Era, Eras, PreviousHistory, Rows, Timeline, TimelineRef, Transaction};
+use crate::rows::{
+    Branch, Era, Eras, Milestones, PreviousHistory, Rows, Timeline, TimelineRef, Transaction,
+};
 
 /// How far ahead of the acceptors' clocks a caller's may run.
 const CLOCK_SLACK: Duration = Duration::from_secs(5);
@@ -215,6 +217,39 @@ impl History {
     ) -> Result<bool> {
         let Saved { least, is_undated, .. } = self.saved_by(timeline, time, Ok(position)).await?;
         Ok(least == position && !is_undated)
+    }
+
+    /// A position that stands for `time` for as long as that is within the history window. `commit`
+    /// is what `time` means, and the horizon can pass that for the end of an upload before `time`.
+    pub async fn lasting_position(
+        &self,
+        timeline: &Timeline,
+        time: Timestamp,
+        commit: Lsn,
+    ) -> Result<Lsn> {
+        let (mut end, mut last) = (Lsn::MAX, commit);
+        for holder in self.ancestry_down_to(timeline, commit).await?.timelines() {
+            let uploaded = match self.uploads(holder).await?.latest() {
+                latest if latest.at <= time => Some(latest.uploaded),
+                _ => self
+                    .rows
+                    .get(&Milestones::at(holder.id))
+                    .await?
+                    .and_then(|it| it.uploaded_by(time)),
+            };
+            // A fork point is pinned, however far the horizon goes.
+            let reach = uploaded.unwrap_or_default().max(holder.horizon).min(end);
+            if reach > holder.start {
+                last = reach;
+                break;
+            }
+            end = end.min(holder.start);
+        }
+        // Uploads are dated by a controller's clock, which must not decide what a time shows.
+        let stands_for_time = last > commit
+            && self.locate(timeline, Moment::LastCommit, last).await? <= commit
+            && self.was_saved_by(timeline, last, time).await?;
+        Ok(if stands_for_time { last } else { commit })
     }
 
     /// The oldest kept point, if it stands for `time`. An idle branch's last commit leaves the

@@ -232,6 +232,20 @@ async fn the_present_time_works_after_the_last_commit_has_left_the_window() {
     assert!(shop.api.cleanup("shop", "main").await.unwrap().horizon > commit);
     assert_eq!(shop.shown("main", now()).await.unwrap(), "1,2");
     assert_fails(shop.shown("main", early).await, NotKept, "oldest");
+
+    // So does a URL that was fetched before the commit left.
+    let keep = async |seconds| {
+        let wanted = UpdateTenant { history_seconds: Some(seconds), ..Default::default() };
+        shop.api.update_tenant("shop", &wanted).await.unwrap()
+    };
+    keep(3600).await;
+    let commit = shop.write("main", 3).await;
+    shop.cool(&["main"]).await;
+    shop.api.cleanup("shop", "main").await.unwrap();
+    let url = shop.api.url("shop", "main", UrlQuery { at: Some(now()), admin: false }).await;
+    keep(0).await;
+    assert!(shop.api.cleanup("shop", "main").await.unwrap().horizon > commit);
+    assert_eq!(steps(&Session::connect(&url.unwrap().url).await).await, "1,2,3");
 }
 
 #[tokio::test]
