@@ -26,8 +26,6 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Well within the `connect_timeout` of a URL.
 const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(500);
-/// PgBouncer drops a login once it has a message's whole header without the body.
-const POOLER_EARLY_BYTES_MAX: usize = 4;
 /// A hold must then prove its password again.
 const HOLD_MAX: Duration = Duration::from_secs(300);
 const LOGGED_NAME_LENGTH_MAX: usize = 300;
@@ -43,8 +41,6 @@ pub struct Authenticated {
     is_hold: bool,
     /// SCRAM's last message, which has not been sent yet.
     reply: Vec<u8>,
-    /// How much of that may go ahead of the rest, as signs of life.
-    early_bytes_max: usize,
 }
 
 pub async fn serve(
@@ -60,11 +56,12 @@ pub async fn serve(
         }
         let attached = {
             let can_hand_over = client.can_be_handed_over();
+            let reply = client.encrypt(&who.reply).ok()?;
             let attach = pin!(async {
                 let run = gateway.runs.note_session(&who.credential.login);
                 Ok((Attached::start(&gateway, can_hand_over, &who, &startup).await?, run))
             });
-            send_during(&mut client.stream, &who, attach).await.ok()?
+            send_during(client.socket(), &reply, attach).await.ok()?
         };
         Some((client, who, Some(attached)))
     };
@@ -100,23 +97,25 @@ async fn hold(gateway: &Gateway, mut client: Client, who: &Authenticated) {
     }
 }
 
-/// Sends SCRAM's last message byte by byte while `work` is slow, and the rest once it is done.
+/// Sends `bytes` one by one while `work` is slow, and the rest once it is done.
 ///
 /// Ruby's pg and older releases of psycopg 3 fail for good after a silence of `connect_timeout`, and
 /// libpq accepts no other message at this point. `work` goes on if the client leaves, since its next
 /// attempt needs the same wake.
+///
+/// PgBouncer drops a login once it has a message's header without the body. So with TLS these are
+/// the bytes of one record, of which a client sees nothing until it is whole.
 async fn send_during<T>(
-    client: &mut ClientStream,
-    Authenticated { reply, early_bytes_max, .. }: &Authenticated,
+    client: &mut TcpStream,
+    mut bytes: &[u8],
     mut work: impl Future<Output = T> + Unpin,
 ) -> Result<T> {
-    let (mut bytes, mut sent) = (&reply[..], Ok(()));
+    let mut sent = Ok(());
     let done = loop {
         if let Ok(done) = timeout(SIGN_OF_LIFE_INTERVAL, &mut work).await {
             break done;
         }
         if sent.is_ok()
-            && reply.len() - bytes.len() < *early_bytes_max
             && let Some(byte) = bytes.split_off(..1)
         {
             sent = send(client, byte).await;
@@ -222,7 +221,6 @@ async fn authenticate(
     let holder = user.strip_suffix(Login::HOLD_SUFFIX);
     let login = addressing::login(holder.unwrap_or(user), &options, client.server_name())?;
     let is_hold = holder.is_some();
-    let is_terse = startup.has_only(&["user", "database"]);
     let client = &mut client.stream;
     startup.set("user", &login.role);
     // A URL can have these settings of libpq's. asyncpg sends them on, as it does any that it does
@@ -240,7 +238,7 @@ async fn authenticate(
     let challenge = async { (challenge(gateway, binding, client).await, Instant::now()) };
     let ((proof, presented), (mut found, mut took)) =
         tokio::join!(challenge, timed(gateway.router.credential(&login)));
-    let (exchange, proof, is_bound) = proof?;
+    let (exchange, proof) = proof?;
     let check = |credential: &Credential| exchange.finish(&proof, &credential.salted);
     // The client may have a newer password than the one remembered.
     if matches!(&found, Ok(Some(last)) if last.is_remembered && check(last).is_none()) {
@@ -259,10 +257,7 @@ async fn authenticate(
     };
     let reply = Message::sasl(SaslStep::Outcome, &outcome).encode();
     let address = SocketAddr::new(peer.ip().to_canonical(), peer.port());
-    // So PgBouncer logs in, whereas libpq binds the channel if it can. In plain text they look alike.
-    let is_pooler = is_terse && binding.is_some() && !is_bound;
-    let early_bytes_max = if is_pooler { POOLER_EARLY_BYTES_MAX } else { reply.len() };
-    Ok(Authenticated { credential, reply, early_bytes_max, address, is_hold })
+    Ok(Authenticated { credential, reply, address, is_hold })
 }
 
 async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {
@@ -270,12 +265,11 @@ async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {
     (work.await, began.elapsed())
 }
 
-/// Returns the client's proof too, and whether that is bound to the channel.
 async fn challenge(
     gateway: &Gateway,
     binding: Option<&[u8]>,
     client: &mut ClientStream,
-) -> Result<(scram::Exchange, String, bool)> {
+) -> Result<(scram::Exchange, String)> {
     let offer = format!("{}\0\0", scram::mechanisms(binding).join("\0"));
     let choice = ask(client, Message::sasl(SaslStep::Offer, &offer)).await?;
     // The mechanism's name ends in a zero, and a length precedes the client's first message.
@@ -290,7 +284,7 @@ async fn challenge(
     let proof = ask(client, Message::sasl(SaslStep::Challenge, exchange.challenge())).await?;
     let proof = String::from_utf8_lossy(&proof.body).into_owned();
     exchange.check_binding(&proof)?;
-    Ok((exchange, proof, mechanism.ends_with("-PLUS")))
+    Ok((exchange, proof))
 }
 
 async fn ask(client: &mut ClientStream, question: Message) -> Result<Message> {

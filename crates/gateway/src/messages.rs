@@ -78,10 +78,6 @@ impl Startup {
         self.parameters.iter().rfind(|(key, _)| key == name).map_or(&[], |(_, value)| value)
     }
 
-    pub fn has_only(&self, names: &[&str]) -> bool {
-        self.parameters.iter().all(|(key, _)| names.contains(&key.as_str()))
-    }
-
     /// Replaces every value of `name`, so that a repeated `user` cannot slip past the gateway.
     pub fn set(&mut self, name: &str, value: &str) {
         self.remove(name);

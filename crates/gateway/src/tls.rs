@@ -1,6 +1,6 @@
 //! A client's TLS connection, kept so that a backend can take it over.
 
-use std::io;
+use std::io::{self, Write};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -62,6 +62,17 @@ impl Client {
             Either::Left(plain) => plain,
             Either::Right(encrypted) => &mut encrypted.get_mut().0.socket,
         }
+    }
+
+    /// What carries `message` on the [`Self::socket`]. All of it must be sent before anything else.
+    pub fn encrypt(&mut self, message: &[u8]) -> io::Result<Vec<u8>> {
+        let Either::Right(encrypted) = &mut self.stream else { return Ok(message.to_vec()) };
+        let (connection, mut records) = (encrypted.get_mut().1, Vec::new());
+        connection.writer().write_all(message)?;
+        while connection.wants_write() {
+            connection.write_tls(&mut records)?;
+        }
+        Ok(records)
     }
 
     pub fn server_name(&self) -> Option<&str> {

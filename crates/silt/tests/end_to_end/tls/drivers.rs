@@ -104,18 +104,23 @@ async fn drivers_that_try_no_other_gateway_after_a_timeout_outlast_a_slow_wake()
     let cluster = cluster_with_tls("--gateways 2 --pageservers 1").await;
     // Each thaws the page server itself, so that its own start takes nothing off the wait.
     let server = cluster.pid_of("pageserver-1");
-    let python = format!(
-        "import os, psycopg, signal, sys, threading; \
-         threading.Timer(2.5, os.kill, ({server}, signal.SIGCONT)).start(); \
-         print(psycopg.connect(sys.argv[1]).execute('select 6 * 7').fetchone()[0])"
-    );
+    let python = |seconds: f32, settings: &str| {
+        format!(
+            "import os, psycopg, signal, sys, threading; \
+             threading.Timer({seconds}, os.kill, ({server}, signal.SIGCONT)).start(); \
+             print(psycopg.connect(sys.argv[1], {settings}).execute('select 6 * 7').fetchone()[0])"
+        )
+    };
     let ruby = format!(
         "require 'pg'; Thread.new {{ sleep 2.5; Process.kill('CONT', {server}) }}; \
          puts PG.connect(ARGV[0]).exec('select 6 * 7').values"
     );
-    for (tenant, program, flag, script) in
-        [("python", "/usr/bin/python3", "-c", python), ("ruby", "ruby", "-e", ruby)]
-    {
+    for (tenant, program, flag, script) in [
+        ("python", "/usr/bin/python3", "-c", python(2.5, "")),
+        ("ruby", "ruby", "-e", ruby),
+        // This logs in just as PgBouncer does.
+        ("unbound", "/usr/bin/python3", "-c", python(4.5, "channel_binding='disable'")),
+    ] {
         cluster.silt(&format!("tenant create {tenant}")).await;
         let url = cluster.url(&format!("{tenant}/main")).await;
         cluster.pause_node("pageserver-1");
@@ -135,8 +140,8 @@ async fn so_does_pgbouncer() {
     fs::set_permissions(&dir, fs::Permissions::from_mode(0o777)).unwrap();
     let place = dir.path().display();
     let settings = format!(
-        "[databases]\napp = host={host} port={port} user={user} password={password}\n[pgbouncer]\n\
-         unix_socket_dir = {place}\nauth_type = any\nserver_tls_sslmode = require\n\
+        "[databases]\napp = host={host} port={port} user={user} password={password} timezone=UTC\n\
+         [pgbouncer]\nunix_socket_dir = {place}\nauth_type = any\nserver_tls_sslmode = require\n\
          server_login_retry = 1\nserver_connect_timeout = 100\nlogfile = log\n"
     );
     fs::write(dir.path().join("pooler.ini"), settings).unwrap();
