@@ -34,10 +34,12 @@ impl Output {
     }
 
     pub fn failure(self, error: Error) -> ExitCode {
-        match self {
-            Self::Text => eprintln!("error: {error}"),
-            Self::Json => eprintln!("{}", serde_json::json!(Failure::from(error))),
-        }
+        let printed = match self {
+            Self::Text => format!("error: {error}"),
+            Self::Json => serde_json::json!(Failure::from(error)).to_string(),
+        };
+        // `eprintln!` would panic if the reader has gone, and so change the exit code.
+        let _ = writeln!(std::io::stderr(), "{printed}");
         ExitCode::FAILURE
     }
 }

@@ -188,6 +188,9 @@ async fn a_run_keeps_its_exit_code_though_nobody_reads_its_report() {
         job.arg(format!("psql -Xc 'select 1 / 0' 2>/dev/null; exit {code}")).stderr(unread);
         assert_eq!(job.status().await.unwrap().code(), Some(code));
     }
+    let (_, unread) = std::io::pipe().unwrap();
+    let mut job = cluster.command("run shop/main -- no-such-program");
+    assert_eq!(job.stderr(unread).status().await.unwrap().code(), Some(1));
 }
 
 #[tokio::test]
