@@ -1,4 +1,4 @@
-"""Small clusters for these scripts, with one controller or with two over etcd."""
+"""Small clusters for these scripts."""
 
 import datetime
 import os
@@ -42,42 +42,6 @@ def moment(gap=0.5):
     return t
 
 
-def etcd(members=3):
-    """Starts etcd on loopback, and returns its client URLs."""
-    d = tempfile.mkdtemp(prefix="etcd-")
-    atexit.register(shutil.rmtree, d, True)
-    clients, peers = ([f"http://127.0.0.1:{free_port()}" for _ in range(members)] for _ in "cp")
-    for i in range(members):
-        p = subprocess.Popen(
-            [
-                "etcd",
-                "--name",
-                f"m{i}",
-                "--data-dir",
-                f"{d}/m{i}",
-                "--listen-client-urls",
-                clients[i],
-                "--advertise-client-urls",
-                clients[i],
-                "--listen-peer-urls",
-                peers[i],
-                "--initial-advertise-peer-urls",
-                peers[i],
-                "--pre-vote",
-                "--initial-cluster",
-                ",".join(f"m{j}={peers[j]}" for j in range(members)),
-            ],
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL,
-        )
-        atexit.register(lambda p=p: (p.kill(), p.wait()))
-    health = ["etcdctl", "--endpoints", ",".join(clients), "endpoint", "health"]
-    until(
-        lambda: subprocess.run(health, capture_output=True, env={**os.environ, "ETCDCTL_API": "3"}).returncode == 0
-    ) or unreached("no etcd")
-    return ",".join(clients)
-
-
 class Small(Cluster):
     def __init__(s, *flags, **settings):
         super().__init__(*flags, **{"spare_computes": 1, "shared_buffers": "16MiB", **settings})
@@ -88,20 +52,3 @@ class Small(Cluster):
         s.base = s.bases[0]
         s.nodes = {n["name"]: n for n in st["nodes"]}
         return s.nodes
-
-    def ask(s, method, path, body=None, key=None, token=None, via=0, timeout=60):
-        """(status, reply) of one request to one controller. The status is 0 if there is no answer."""
-        h = http.client.HTTPConnection(s.bases[via], timeout=timeout)
-        try:
-            h.request(
-                method,
-                "/v1" + path,
-                None if body is None else json.dumps(body),
-                {"Authorization": "Bearer " + (token or s.token), **({"Idempotency-Key": key} if key else {})},
-            )
-            r = h.getresponse()
-            return r.status, json.loads(r.read() or "null")
-        except (OSError, http.client.HTTPException) as e:
-            return 0, {"message": repr(e)}
-        finally:
-            h.close()

@@ -179,18 +179,6 @@ def attempt(f, *a, **k):
         return False, " ".join(str(e).split())[:500], round(time.time() - t, 2)
 
 
-def du(p):
-    return int(subprocess.run(["du", "-xsk", p], capture_output=True, text=True).stdout.split()[0])
-
-
-def loopfs(s, name, mb):
-    """Gives a node a file system of its own, which freeze() can hang like a dying disk."""
-    p, img = f"{s.dir}/{name}", f"{s.dir}/{name}.img"
-    os.makedirs(p)
-    subprocess.run(f"truncate -s {mb}M {img} && mkfs.ext4 -q {img} && mount -o loop {img} {p}", shell=True, check=True)
-    s.mounts.append(p)
-
-
 def freeze(s, name, on=True):
     p = f"{s.dir}/{name}"
     assert os.path.ismount(p)
@@ -218,7 +206,3 @@ sys.excepthook = lambda *e: (
 def verdict(bug, text):
     say("BUG: " + text if bug else "ok: not shown")
     sys.exit(int(bool(bug)))
-
-
-def logs_moved(c):
-    return c.refresh()["controller-1"]["load"]["logs_moved"]

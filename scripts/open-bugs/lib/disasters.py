@@ -56,16 +56,3 @@ def put_back_disk(c, name):
     shutil.rmtree(f"{c.dir}/{name}")
     os.rename(f"{c.dir}/{name}.old", f"{c.dir}/{name}")
     forget_boot(c, name)
-
-
-def restart_with_clock(c, name, offset):
-    c.cli("node", "stop", name)
-    plain = c.env
-    c.env = dict(
-        plain, LD_PRELOAD="/usr/$LIB/faketime/libfaketimeMT.so.1", FAKETIME=offset, FAKETIME_DONT_FAKE_MONOTONIC="1"
-    )
-    try:
-        c.cli("node", "start", name)
-    finally:
-        c.env = plain
-    c.refresh()

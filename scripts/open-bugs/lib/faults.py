@@ -189,21 +189,6 @@ class Stock:
         return s.dir + "/masking.toml"
 
 
-def with_database(url, name):
-    return psycopg.conninfo.make_conninfo(url, dbname=name)
-
-
-def deaf_statement(url, seconds):
-    """A query that computes for about so long, in one search that never looks for a signal."""
-
-    def query(n):
-        return f"SELECT strpos(repeat('a', {n} + 0 * pg_backend_pid()), 'b' || repeat('a', 20000))"
-
-    with session(url) as s:
-        took = min(attempt(s.execute, query(50000))[2] for _ in range(3))
-    return query(20000 + int(30000 * seconds / took))
-
-
 def pid_of(c, tb, name):
     """A child of the branch's postmaster."""
     return next(pid for pid in descendants(c.compute(tb)["pid"]) if name in title(pid))
@@ -248,15 +233,3 @@ class S3:
     def stop(s):
         s.process.kill()
         s.process.wait()
-
-
-def accept_lost_edition(c, seconds=15):
-    """If the controller stops and names an edition, starts it with that, as the runbook says."""
-    named = until(lambda: re.findall(r"lost-catalog-edition (\d+)", c.log("controller-1")), seconds)
-    if named:
-        time.sleep(1)
-        c.env["SILT_LOST_CATALOG_EDITION"] = named[-1]
-        c.cli("node", "start", "controller-1")
-        del c.env["SILT_LOST_CATALOG_EDITION"]
-        say("accepted the loss of edition", named[-1])
-    return named

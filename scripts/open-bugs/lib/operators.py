@@ -1,4 +1,4 @@
-"""Small clusters as an operator has them: on etcd and S3, or of an earlier release."""
+"""Small clusters as an operator has them: on S3, or of an earlier release."""
 
 import os
 import re
@@ -51,39 +51,6 @@ def scratch(name):
     os.chmod(d, 0o755)
     atexit.register(shutil.rmtree, d, True)
     return d
-
-
-def etcd(members=3):
-    """Starts etcd on loopback, and returns its client URLs."""
-    d = scratch("etcd")
-    clients, peers = ([f"http://127.0.0.1:{free_port()}" for _ in range(members)] for _ in "cp")
-    for i in range(members):
-        spawn(
-            [
-                "etcd",
-                "--name",
-                f"m{i}",
-                "--data-dir",
-                f"{d}/m{i}",
-                "--listen-client-urls",
-                clients[i],
-                "--advertise-client-urls",
-                clients[i],
-                "--listen-peer-urls",
-                peers[i],
-                "--initial-advertise-peer-urls",
-                peers[i],
-                "--pre-vote",
-                "--initial-cluster",
-                ",".join(f"m{j}={peers[j]}" for j in range(members)),
-            ],
-            f"{d}/m{i}.log",
-        )
-    health = ["etcdctl", "--endpoints", ",".join(clients), "endpoint", "health"]
-    until(
-        lambda: subprocess.run(health, capture_output=True, env={**os.environ, "ETCDCTL_API": "3"}).returncode == 0
-    ) or unreached("etcd does not start")
-    return ",".join(clients)
 
 
 class Small(Cluster):

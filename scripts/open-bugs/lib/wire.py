@@ -18,18 +18,6 @@ def query(text):
     return message(b"Q", text.encode() + b"\0")
 
 
-def extended(text, rows=0):
-    return (
-        message(b"P", b"\0" + text.encode() + b"\0\0\0")
-        + message(b"B", b"\0\0\0\0\0\0\0\0")
-        + message(b"D", b"P\0")
-        + message(b"E", b"\0" + struct.pack("!I", rows))
-    )
-
-
-SYNC, FLUSH, TERMINATE = message(b"S"), message(b"H"), message(b"X")
-
-
 class Wire:
     """One session. `tls` is "1.2" or "1.3", and counts only if the URL asks for TLS."""
 
@@ -96,22 +84,6 @@ class Wire:
     def read(s):
         header = s.take(5)
         return header[:1], s.take(struct.unpack("!I", header[1:])[0] - 4)
-
-    def until_ready(s, count=1):
-        got = []
-        while count:
-            got.append(s.read())
-            count -= got[-1][0] == b"Z"
-        return got
-
-    def ask(s, text):
-        s.send(query(text))
-        return s.until_ready()
-
-    def cancel(s):
-        with socket.create_connection(s.at, 20) as c:
-            c.sendall(struct.pack("!II", 16, 80877102) + s.key)
-            c.recv(1)
 
     def close(s):
         s.socket.close()
