@@ -16,4 +16,12 @@ To log no statements was not chosen, since they explain failed runs.
 
 **Tests.** `security::logs`, and those of `server_logs::redaction`.
 
-**Also open.** A model's outside test of the clients found that assignments in PL/pgSQL, and the details of JSON errors, match no pattern. No fix was tried.
+## Assignments and JSON
+
+A model's outside test of the clients found `password := '…'`, `password text := '…'` and the details of errors in JSON in the log, since they matched no pattern.
+
+The pattern now takes assignments and declarations, and a JSON key whose value has no quotes or escaped ones. What an error quotes of JSON is always withheld:
+Postgres cuts that excerpt to 50 bytes, which can drop the key, and with a bound parameter no other line shows it. The client still gets the whole error, and the log keeps the
+statement and the stack. A saved log is rewritten when it is next read.
+
+**Tests.** `a_password_is_withheld_however_it_is_written` and `an_error_in_json_quotes_none_of_it`.

@@ -19,13 +19,22 @@ static PASSWORD: LazyLock<Regex> = LazyLock::new(|| {
     pattern(
         r#"(?isx)
           (password"?) (?: \s | /\*.*?\*/ | --[^\n]*\n )* (?: (?:e|n|u&|\\)?' | \$\D | % )
-        | (password"?) \s* (?: =\s*(?:[^\s$]|\$\D) | :\s*\\?" )
+        | (password"?)
+          # A declaration has a type before its value.
+          (?: (?:\s+constant)? \s+[\w.%"]+ (?:\s+varying)? (?:\s*\(\d+\))? (?:\s+not\s+null)? )?
+          \s* (?: :?=\s*(?:[^\s$]|\$\D) | \bdefault\s*(?:e?'|\$\D) )
+        | (password"?) \s* :\s*\\?"
+        | (password\\*") \s* :\s*[^\s:]
         | (\b (?:create|alter) \s+ (?:role|user|group) \s+ [^\s;']+ [^;']*? \s pas+w[a-z]*) \b
         | (://[^\s/:]*:) [^\s@]* @"#,
     )
 });
 /// A syntax error quotes a piece of its statement.
 static QUOTATION: LazyLock<Regex> = LazyLock::new(|| pattern("( at or near) "));
+/// An error in JSON quotes a piece of it, which may be a password without its key.
+static JSON_QUOTATION: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(r"^(DETAIL:  Token|DETAIL:  Expected .*?, but found|CONTEXT:  JSON data, line \d+:) ")
+});
 static IN_DEADLOCK: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\tProcess \d+:"));
 
 /// A line that begins with a severity, and the lines that continue it.
@@ -53,6 +62,9 @@ pub fn redact(log: &mut ServerLog) -> bool {
             if message[0].text.starts_with("ERROR:") && std::mem::take(&mut is_statement_secret) {
                 has_changed |= withhold_after(&QUOTATION, message) == Some(true);
             }
+            let first_break = message.iter().skip(1).position(|it| it.text.starts_with('\t'));
+            let first_line = ..first_break.map_or(message.len(), |it| it + 1);
+            has_changed |= withhold_after(&JSON_QUOTATION, &mut message[first_line]) == Some(true);
             if let Some(is_new) = withhold_after(&PASSWORD, message) {
                 has_changed |= is_new;
                 is_statement_secret |= !message[0].text.starts_with("ERROR:");
@@ -69,7 +81,7 @@ pub fn redact(log: &mut ServerLog) -> bool {
 }
 
 /// Empties the rest of `message`, and says whether that has changed it. `None` if nothing matches.
-fn withhold_after(pattern: &Regex, message: &mut Message) -> Option<bool> {
+fn withhold_after(pattern: &Regex, message: &mut [&mut ServerLogLine]) -> Option<bool> {
     let (mut text, mut starts) = (String::new(), Vec::new());
     for line in message.iter() {
         // Postgres indents after a line break. Other lines were split for their length.
@@ -118,6 +130,13 @@ mod tests {
             "select dblink('postgres://u:hunter2@h/d', 'select')",
             "update users set \"password\" = 'hunter2'",
             "select '{\"password\": \"hunter2\"}'",
+            "select log_in(password := 'hunter2')",
+            "select log_in(password => 'hunter2')",
+            "do $$ declare password text := 'hunter2'; begin end $$",
+            "do $$ declare db_password constant character varying (9) not null = 'hunter2'",
+            "do $$ declare password users.secret%type default 'hunter2'; begin end $$",
+            "select '{\"password\": hunter2}'",
+            r#"select '"{\"password\": \"hunter2\"}"'"#,
             "alter server s options (pass\nword 'a\nhunter2')",
         ] {
             let log = redacted(0, &format!("STATEMENT:  {statement}\nLOG:  next"));
@@ -127,9 +146,28 @@ mod tests {
     }
 
     #[test]
+    fn an_error_in_json_quotes_none_of_it() {
+        for quotation in [
+            r#"DETAIL:  Token ""hunter2}" is invalid."#,
+            r#"DETAIL:  Expected "," or "}", but found ""hunter2""."#,
+            r#"CONTEXT:  JSON data, line 1: ...word": "hunter2", "note": "\u0000..."#,
+            "CONTEXT:  JSON data, line 1: a line that was split at hun\nter2",
+        ] {
+            let log = redacted(0, &format!("{quotation}\n\tPL/pgSQL function f()"));
+            assert!(
+                !log.contains("ter2") && log.ends_with("held)\n\tPL/pgSQL function f()"),
+                "{log}"
+            );
+        }
+    }
+
+    #[test]
     fn the_word_alone_withholds_nothing() {
         let log = "ERROR:  column \"password\" does not exist\n\
             STATEMENT:  select password, 'http://h:80/' from users where password = $1\n\
+            STATEMENT:  select \"password\"::text, password from users where id = 1\n\
+            STATEMENT:  create table users (password text not null, age int default '1')\n\
+            STATEMENT:  select log_in(password := $1, remember := true)\n\
             FATAL:  password authentication failed for user \"r\"";
         assert_eq!(redacted(0, log), log);
     }
