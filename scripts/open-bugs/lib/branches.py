@@ -52,3 +52,20 @@ class Small(Cluster):
         s.base = s.bases[0]
         s.nodes = {n["name"]: n for n in st["nodes"]}
         return s.nodes
+
+    def ask(s, method, path, body=None, key=None, token=None, via=0, timeout=60):
+        """(status, reply) of one request to one controller. The status is 0 if there is no answer."""
+        h = http.client.HTTPConnection(s.bases[via], timeout=timeout)
+        try:
+            h.request(
+                method,
+                "/v1" + path,
+                None if body is None else json.dumps(body),
+                {"Authorization": "Bearer " + (token or s.token), **({"Idempotency-Key": key} if key else {})},
+            )
+            r = h.getresponse()
+            return r.status, json.loads(r.read() or "null")
+        except (OSError, http.client.HTTPException) as e:
+            return 0, {"message": repr(e)}
+        finally:
+            h.close()
