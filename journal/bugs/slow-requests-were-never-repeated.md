@@ -1,7 +1,7 @@
 # One hiccup failed a slow request for good
 
 **Found by** a model that looked for why `a_token_for_one_branch_sees_nothing_else_and_nothing_from_before_it_was_made` had failed once in CI.
-That output is lost, and over 70 runs on crowded cores passed. So it paused one node at a time, for up to 4.5 s. These causes are shown, but not that CI met one of them.
+That output is lost, and over 70 runs on crowded cores passed. So it paused one node at a time, for up to 4.5 s. These causes are shown, but not that CI met one of them. The last also failed that test once with no pause, at a load average of over 200.
 
 | Showed | Cause | Fix | Test |
 |---|---|---|---|
