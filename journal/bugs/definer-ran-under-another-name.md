@@ -18,5 +18,10 @@ An heir for every superuser would take from their functions what only `app` may 
 
 **Test.** `a_second_superusers_function_runs_under_its_name`.
 
-**A fault of this fix, open.** A model's outside test of it found that the heir also cannot create schemas or manage roles, and that an unrelated default is enough to make one.
-The fix stays, since the fault before it was a wrong answer. Granting the heir those rights was not tried.
+**A fault of this fix.** A model's outside test of it found that the heir also could not create schemas or manage roles, and that an unrelated default was enough to make one.
+A `current_user` elsewhere now counts only for a function that could reach it: one whose text writes rows, names a function, view or domain, or executes anything
+but a literal change of the schema. So a function that only adds partitions passes to `app` again. An heir also gets `CREATE` and `TEMPORARY` on its database.
+`a_second_superusers_function_can_still_change_the_schema` shows both.
+
+An heir still cannot alter `app`'s tables, nor manage the source's roles from 16 on: it would have to join `app` or `silt_role_admin`, which are its members.
+A function that asks for its name only through a user's operator or cast goes unnoticed.

@@ -26,6 +26,18 @@ BEGIN
     LOOP
         EXECUTE format('GRANT CREATE ON TABLESPACE %I TO %I', space, heir);
     END LOOP;
+    -- A later superuser's functions may make schemas and temporary tables, also in a database of `app`.
+    FOR heir IN
+        SELECT name FROM pg_temp.heirs
+        WHERE former <> 10 AND id IN (SELECT proowner FROM pg_proc WHERE prosecdef)
+            AND NOT (has_database_privilege(id, current_database(), 'create')
+                AND has_database_privilege(id, current_database(), 'temporary'))
+            AND NOT EXISTS (
+                SELECT FROM pg_database JOIN pg_authid r ON r.oid = datdba
+                WHERE datname = current_database() AND rolsuper)
+    LOOP
+        EXECUTE format('GRANT CREATE, TEMPORARY ON DATABASE %I TO %I', current_database(), heir);
+    END LOOP;
     -- The tenant's URLs are `app`'s, also if that has joined no owner.
     IF current_setting('silt.app') = 'limited' AND NOT has_database_privilege('app', current_database(), 'connect') THEN
         EXECUTE format('GRANT CONNECT ON DATABASE %I TO app', current_database());
