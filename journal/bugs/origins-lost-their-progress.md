@@ -23,4 +23,5 @@ ignore the value, so such a source is refused before its upload. A copy over SQL
 **Tests.** `replication_origins_keep_their_progress`, `progress_is_kept_from_the_first_start_after_the_upgrade_is_finished`,
 `an_import_keeps_the_progress_of_replication_origins`.
 
-**Open.** A model's outside test of the fix for imports found that a compute has no room beyond ten origins, or those that were imported. No fix was tried.
+**A fault of the fix for imports.** A model's outside test of it found that a compute had no room beyond ten origins, or those that were imported.
+Each start now leaves room for ten more, up to the 1,024 whose progress can be kept. The last test shows it.

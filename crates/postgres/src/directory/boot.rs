@@ -200,7 +200,7 @@ impl Snapshot {
             }
         }
         if let Some(origins) = self.origins.as_ref().filter(|it| it.count() > 0) {
-            let slots = origins.count().max(settings::ORIGINS_MIN);
+            let slots = origins.slots_with(settings::ORIGINS_MIN);
             settings.push((settings::origin_slots(self.control.version), slots.to_string()));
         }
         if self.control.parameters.tracks_commit_times {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use silt_base::{Error, Result, checksum};
 
-/// Bounds what one commit makes ingest write. Postgres tracks ten, unless its host allows more.
+/// Bounds what one commit makes ingest write. A compute has room for ten new ones, unless its host allows more.
 const ORIGINS_MAX: usize = 1024;
 /// `InvalidRepOriginId` and `DoNotReplicateId`.
 const UNTRACKED: [u16; 2] = [0, u16::MAX];
@@ -44,6 +44,11 @@ impl Origins {
 
     pub fn count(&self) -> usize {
         self.0.len()
+    }
+
+    /// Room for these and for `spare` more, as far as their progress can be kept.
+    pub fn slots_with(&self, spare: usize) -> usize {
+        (self.count() + spare).min(ORIGINS_MAX)
     }
 
     /// `replorigin_checkpoint`: a magic number, each `ReplicationStateOnDisk`, and a checksum.

@@ -278,11 +278,16 @@ async fn an_import_keeps_the_progress_of_replication_origins() {
     let (cluster, (mut source, session)) = tokio::join!(Cluster::start(), primary(16));
     session.execute("SELECT pg_replication_origin_create('feed')").await;
     session.execute("SELECT pg_replication_origin_advance('feed', '1/5')").await;
+    let others =
+        "SELECT pg_replication_origin_create(n::text), pg_replication_origin_advance(n::text, '1/5')
+        FROM generate_series";
+    session.execute(&format!("{others}(2, 10) n")).await;
     source.stop().unwrap();
     cluster.silt(&import(&source)).await;
     let admin = cluster.connect("shop/main --admin").await;
     let progress = admin.rows("SELECT remote_lsn FROM pg_replication_origin_status").await;
-    assert_eq!(progress, ["1/5"], "its progress");
+    assert_eq!(progress, ["1/5"; 10], "their progress");
+    admin.execute(&format!("{others}(11, 20) n")).await;
 
     // The new one has the same id.
     let anew =
