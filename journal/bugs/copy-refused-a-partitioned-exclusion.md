@@ -12,4 +12,5 @@
 
 **Test.** `a_partitioned_tables_exclusion_constraint_comes_along_on_17`.
 
-**A fault of this fix, open.** A model's outside test of it found that the partitions' entries take their `CLUSTER ON` and storage parameters with them. No fix was tried.
+**A fault of this fix.** A model's outside test of it found that the partitions' entries took their `CLUSTER ON` and storage parameters with them.
+Both are now set after the build. An index of a partition that is itself partitioned keeps the topmost one's parameters, since Postgres cannot alter those.

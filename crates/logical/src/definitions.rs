@@ -60,16 +60,16 @@ pub struct Exclusion {
     parts: HashSet<u32>,
     /// The schema and name of their indexes.
     indexes: HashSet<[String; 2]>,
-    /// Gives them those names.
-    rename: String,
+    /// Gives them those names, their storage parameters and `CLUSTER ON`.
+    finish: String,
 }
 
 /// Has each made for all partitions at once, since Postgres 17 cannot attach their indexes.
 pub fn merge_exclusions(entries: &mut Vec<Entry>, exclusions: Vec<Exclusion>) {
-    for Exclusion { oid, parts, indexes, rename } in exclusions {
+    for Exclusion { oid, parts, indexes, finish } in exclusions {
         let is_top = |it: &&mut Entry| it.kind == "CONSTRAINT" && it.oid == oid;
         let Some(top) = entries.iter_mut().find(is_top) else { continue };
-        top.create = top.create.replacen("ALTER TABLE ONLY ", "ALTER TABLE ", 1) + &rename;
+        top.create = top.create.replacen("ALTER TABLE ONLY ", "ALTER TABLE ", 1) + &finish;
         entries.retain(|it| match &*it.kind {
             "CONSTRAINT" => !parts.contains(&it.oid),
             "INDEX ATTACH" => !indexes.contains(&[it.schema.clone(), it.name.clone()]),

@@ -106,18 +106,23 @@ async fn a_constraint_that_is_not_valid_waits_for_the_rows_of_children() {
 async fn a_partitioned_tables_exclusion_constraint_comes_along_on_17() {
     let cluster = Cluster::start().await;
     cluster.silt("tenant create old --postgres 17").await;
-    let schema = "create table stays (room int, exclude (room with =)) partition by list (room);
+    let schema = "create table stays (room int, exclude (room with =) with (fillfactor = 70))
+            partition by list (room);
         create table attic partition of stays for values in (1);
         create table wing partition of stays default partition by hash (room);
         create table yard partition of wing for values with (modulus 1, remainder 0);
         alter index attic_room_excl rename to first; alter index yard_room_excl rename to attic_room_excl;
+        alter index first set (fillfactor = 50); alter index attic_room_excl reset (fillfactor);
+        alter table attic cluster on first;
         comment on constraint first on attic is 'one'; insert into stays values (1), (2)";
     let source = cluster.connect("old/main").await;
     source.execute(schema).await;
     cluster.silt(&format!("tenant import new --from {}", cluster.url("old/main").await)).await;
     let copy = cluster.connect("new/main").await;
-    let constraints = "select conname, conrelid::regclass, conparentid > 0, obj_description(oid)
-        from pg_constraint where contype = 'x' order by 1";
+    let constraints = "select conname, conrelid::regclass, conparentid > 0, obj_description(c.oid),
+            reloptions, indisclustered
+        from pg_constraint c join pg_class i on i.oid = conindid join pg_index on indexrelid = conindid
+        where contype = 'x' order by 1";
     assert_eq!(copy.rows(constraints).await, source.rows(constraints).await);
     copy.try_rows("insert into stays values (2)").await.unwrap_err();
 }
