@@ -17,4 +17,5 @@ and the view then answers "permission denied".
 **Tests.** `sanitizing_has_app_join_an_owner_only_for_a_superusers_view_and_says_so`, `a_member_of_app_stays_under_row_security`, and `an_app_with_noinherit_inherits_nothing` for each kind of import.
 
 **A fault of this fix.** A model's outside test of it found that sanitizing also counted `app`'s members and `NOINHERIT`. A superuser's view then failed, and a demoted `app`
-joined no owner. Only an import counts them now. That has no test in Rust yet.
+joined no owner. Only an import counts them now. The first of these tests shows that for members; [the rest is open](sanitizing-changed-row-security.md).
+The manual's `GRANT owner TO app` did nothing by itself for an `app` with `NOINHERIT`, so it now adds `SET ROLE`.

@@ -234,7 +234,11 @@ async fn sanitizing_has_app_join_an_owner_only_for_a_superusers_view_and_says_so
     cluster.silt("tenant sanitize shop").await;
     cluster.connect("shop/main").await.try_rows("TABLE wages").await.expect_err("app has joined");
 
-    cluster.connect("shop/main --admin").await.execute("CREATE VIEW shown AS TABLE wages").await;
+    // Row security applies to a member of `app`, which limits `app` only in an import.
+    let view = "CREATE VIEW shown AS TABLE wages; CREATE ROLE web IN ROLE app;
+        CREATE TABLE notes (n int); GRANT SELECT ON notes TO web;
+        ALTER TABLE notes OWNER TO hr, ENABLE ROW LEVEL SECURITY";
+    cluster.connect("shop/main --admin").await.execute(view).await;
     assert!(cluster.silt("tenant sanitize shop").await.contains("GRANT hr TO app"));
     assert_eq!(cluster.connect("shop/main").await.number("TABLE shown").await, 7);
 }
