@@ -11,7 +11,7 @@
 The record is a large object in the copy's database `postgres`, so it follows restores, and needs no new format. In the catalog it would swell a row that every fork reads, and 0.2 would drop it.
 Comparing the data instead would take a row that somebody added to `main` for an original.
 
-**Cost.** A masked refresh wakes `main`, and needs that option if it cannot. A copy by 0.2 has no record, so its first refresh only warns. A column that is renamed and masked at once is not noticed.
+**Cost.** A masked refresh wakes `main`, and needs that option if it cannot. A copy by 0.2 has no record, so its first refresh only warns.
 
 A model's review found that a source's settings for `app` could keep the record from being written, so it is now written first.
 

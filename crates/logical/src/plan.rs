@@ -97,7 +97,6 @@ impl Plan {
             LargeObject::all(source),
         )?;
         omissions.extend(source.rows::<Omission>(include_str!("sql/converted.sql")).await?);
-        omissions.extend(source.rows::<Omission>(include_str!("sql/freed.sql")).await?);
         omissions.extend(snapshot.environment.omissions());
         omissions.extend(masking.iter_mut().flat_map(|it| it.unclassified.drain(..)));
         if masking.is_some() && !large_objects.is_empty() {
@@ -121,11 +120,11 @@ impl Plan {
         plan.steps = plan.read_steps().await?;
         let entries = plan.steps.iter().filter_map(|it| it.entry.as_ref());
         plan.omissions.extend(storage_omissions(entries));
+        let joins_all = plan.steps_of(Phase::MembershipsOfApp).is_empty();
+        let freed = include_str!("sql/freed.sql").replace(":app_joins_all", &joins_all.to_string());
+        plan.omissions.extend(plan.snapshot.session.rows::<Omission>(&freed).await?);
         let roles = &plan.snapshot.roles;
-        if roles.has_app
-            && !roles.made.is_empty()
-            && plan.steps_of(Phase::MembershipsOfApp).is_empty()
-        {
+        if roles.has_app && !roles.made.is_empty() && joins_all {
             let why = "it takes over from admin, has BYPASSRLS, or has no part in this database, \
                 so it joins every role";
             plan.omissions.push(Omission::new("the limits of role app", why));

@@ -24,11 +24,13 @@ enum Exposure {
     Kept,
 }
 
+type Columns = BTreeMap<String, Exposure>;
+
 #[derive(Serialize, Deserialize)]
 enum Record {
     Unmasked,
     /// By table and column.
-    Masked(BTreeMap<String, BTreeMap<String, Exposure>>),
+    Masked(BTreeMap<String, Columns>),
 }
 
 impl Treatment {
@@ -43,7 +45,7 @@ impl Treatment {
 
 impl Masking {
     /// Empty if the table is left out.
-    fn exposures(&self, table: u32) -> BTreeMap<String, Exposure> {
+    fn exposures(&self, table: u32) -> Columns {
         let decisions = self.tables.get(&table).into_iter().flat_map(|it| it.values());
         decisions.map(|it| (it.quoted.clone(), it.treatment.exposure())).collect()
     }
@@ -51,7 +53,7 @@ impl Masking {
 
 impl Plan {
     /// `None` if nothing is masked.
-    fn exposures(&self) -> Option<BTreeMap<String, BTreeMap<String, Exposure>>> {
+    fn exposures(&self) -> Option<BTreeMap<String, Columns>> {
         let masking = self.masking.as_ref()?;
         let roots = self.snapshot.relations.iter().filter(|it| it.is_table() && it.root == it.oid);
         Some(roots.map(|it| (it.name.clone(), masking.exposures(it.oid))).collect())
@@ -82,21 +84,55 @@ impl Plan {
             let tables: Vec<serde::de::IgnoredAny> = earlier.connect("").await?.rows(any).await?;
             return Ok(tables.is_empty().then(Vec::new));
         };
+        Ok(Some(record.beyond(&tables)))
+    }
+}
+
+impl Record {
+    /// The columns of which it has more than `tables` let through.
+    fn beyond(&self, tables: &BTreeMap<String, Columns>) -> Vec<String> {
+        let kept = |(table, now): (&String, &Columns)| {
+            let names = now.keys().cloned().chain(now.is_empty().then(|| "*".into()));
+            (table.clone(), names.map(|it| (it, Exposure::Kept)).collect())
+        };
+        let earlier: &BTreeMap<String, Columns> = match self {
+            Self::Unmasked => &tables.iter().map(kept).collect(),
+            Self::Masked(earlier) => earlier,
+        };
         let mut stricter = Vec::new();
-        for (table, now) in &tables {
-            let before = match &record {
-                Record::Unmasked if now.is_empty() => &[("*".into(), Exposure::Kept)].into(),
-                Record::Unmasked => &now.keys().map(|it| (it.clone(), Exposure::Kept)).collect(),
-                Record::Masked(before) => &before.get(table).cloned().unwrap_or_default(),
+        for (table, before) in earlier {
+            // A table that has gone may have been renamed, to the new one that is most like it.
+            let renamed = || {
+                let new = tables.iter().filter(|it| !earlier.contains_key(it.0)).map(|it| it.1);
+                let shared =
+                    |now: &Columns| now.keys().filter(|it| before.contains_key(*it)).count();
+                new.max_by_key(|now| (shared(now), *now == before))
             };
-            let is_stricter = |(column, before): &(&String, &Exposure)| match now.get(*column) {
-                Some(now) => now < *before,
-                // Otherwise the source has dropped the column.
-                None => now.is_empty() && **before > Exposure::Hidden,
-            };
-            let columns = BTreeMap::iter(before).filter(is_stricter);
-            stricter.extend(columns.map(|(column, _)| printable(&format!("{table}.{column}"))));
+            let Some(now) = tables.get(table).or_else(renamed) else { continue };
+            for column in before.keys().filter(|it| is_stricter(it, before, now)) {
+                let is_there =
+                    tables.contains_key(table) && (now.is_empty() || now.contains_key(column));
+                let doubt = if is_there { "" } else { " (if it has a new name)" };
+                stricter.push(printable(&format!("{table}.{column}{doubt}")));
+            }
         }
-        Ok(Some(stricter))
+        stricter
+    }
+}
+
+fn is_stricter(column: &str, before: &Columns, now: &Columns) -> bool {
+    let exposure = before[column];
+    match now.get(column) {
+        Some(now) => *now < exposure,
+        None if now.is_empty() => exposure > Exposure::Hidden,
+        // It was dropped, or is among the new columns.
+        None => {
+            let only = |one: &Columns, other: &Columns| {
+                Vec::from_iter(one.iter().filter(|it| !other.contains_key(it.0)).map(|it| *it.1))
+            };
+            let as_open = |all: &[Exposure]| all.iter().filter(|it| **it >= exposure).count();
+            let (gone, new) = (only(before, now), only(now, before));
+            as_open(&new) < as_open(&gone).min(new.len())
+        }
     }
 }

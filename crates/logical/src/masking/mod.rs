@@ -4,6 +4,7 @@ mod alphabet;
 mod draft;
 mod exposure;
 mod hash;
+mod hidden_keys;
 mod quotes;
 mod rules;
 mod schema;
@@ -68,7 +69,8 @@ impl Masking {
         snapshot: &Snapshot,
         sessions: NonZeroUsize,
     ) -> Result<Self> {
-        let schema = Schema::of(snapshot).await?;
+        let mut schema = Schema::of(snapshot).await?;
+        schema.demand_hashes(rules);
         let (tables, unclassified, sequence_steps) = Default::default();
         let forgotten_key = MaskingKey::random();
         let mut masking =

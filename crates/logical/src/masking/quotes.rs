@@ -108,7 +108,9 @@ impl Quotes {
     pub fn mask(&self, what: &str, text: &mut String) -> BTreeSet<Omission> {
         let (place, first) = match text.find(" IS '").or_else(|| text.find(" IS E'")) {
             Some(at) if text.starts_with("COMMENT ON ") => (Place::Comment, at + " IS '".len()),
-            _ if text.contains(" FOR VALUES FROM (") => (Place::Bounds, 0),
+            _ if what.starts_with("table attach ") && text.contains(" FOR VALUES FROM (") => {
+                (Place::Bounds, 0)
+            }
             _ => (Place::Code, 0),
         };
         let (small, mut notes) = (text.to_ascii_lowercase(), BTreeSet::new());

@@ -18,13 +18,15 @@ pub struct Column {
     pub type_name: String,
     /// The `typcategory` of the type beneath any domains.
     pub category: char,
-    /// That type's name, if it is built in.
+    /// That type's name, if it is built in. Every multirange has `anymultirange`.
     pub base_type: String,
     pub length_max: Option<usize>,
     first_label: Option<String>,
     pub is_required: bool,
     /// It is part of a unique index or an exclusion constraint.
     pub is_unique: bool,
+    /// It is the only key of an index with `NULLS NOT DISTINCT`.
+    pub has_equal_nulls: bool,
     /// A check or the partitions' bounds list its values.
     pub is_listed: bool,
     /// Those that give it values.
@@ -51,7 +53,7 @@ impl Column {
             ('N' | 'T' | 'B', _) => "0",
             ('A', _) | (_, "json" | "jsonb") => "{}",
             ('I', _) => "0.0.0.0",
-            ('R', name) if name.ends_with("multirange") => "{}",
+            (_, "anymultirange") => "{}",
             ('R', _) => "empty",
             (_, "uuid") => "00000000-0000-0000-0000-000000000000",
             _ => self.first_label.as_deref()?,

@@ -27,10 +27,14 @@ pub struct Occurrence<'a> {
     pub rows: u64,
 }
 
-/// Whether no word of ASCII's letters and digits goes on across `at`.
+/// Whether no word of ASCII's letters and digits goes on across `at`. An escape such as `\n` is no word.
 pub fn is_edge(text: &str, at: usize) -> bool {
     let is_of_word = |at: usize| text.as_bytes().get(at).is_some_and(u8::is_ascii_alphanumeric);
-    !(is_of_word(at) && is_of_word(at.wrapping_sub(1)))
+    let ends_escape = matches!(
+        text.as_bytes().get(..at),
+        Some([.., b'\\', b'b' | b'f' | b'n' | b'r' | b't'] | [.., b'\\', b'u', b'0', b'0', _, _])
+    );
+    ends_escape || !(is_of_word(at) && is_of_word(at.wrapping_sub(1)))
 }
 
 impl Masking {

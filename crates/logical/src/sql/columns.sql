@@ -10,7 +10,12 @@ attributes AS (
     SELECT coalesce(pg_partition_root(attrelid)::oid, attrelid) AS root, attrelid, attnum, attname,
         attnotnull OR EXISTS (
             SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'c' AND conkey = ARRAY[attnum]
-                AND pg_get_constraintdef(oid) ~ 'IS NOT NULL') AS is_required,
+                AND pg_get_constraintdef(oid) ~ 'IS NOT NULL'
+                AND strpos(pg_get_constraintdef(oid), format('(%I IS NULL) OR ', attname)) = 0
+                AND strpos(pg_get_constraintdef(oid), format(' OR (%I IS NULL)', attname)) = 0) AS is_required,
+        EXISTS (
+            SELECT FROM pg_index i WHERE indrelid = attrelid AND (indnkeyatts, indkey[0]) = (1, attnum)
+                AND (to_jsonb(i)->>'indnullsnotdistinct')::bool) AS has_equal_nulls,
         EXISTS (
             SELECT FROM pg_index WHERE indrelid = attrelid AND (indisunique OR indisexclusion)
                 AND (attnum = ANY (indkey[:indnkeyatts - 1]) OR indexprs IS NOT NULL AND EXISTS (
@@ -29,16 +34,17 @@ attributes AS (
 ),
 facts AS (
     SELECT root, attname, bool_or(is_required) AS is_required, bool_or(is_unique) AS is_unique,
-        bool_and(is_checked) OR bool_or(picks_partition) AS is_listed
+        bool_or(has_equal_nulls) AS has_equal_nulls, bool_and(is_checked) OR bool_or(picks_partition) AS is_listed
     FROM attributes GROUP BY root, attname
 )
 SELECT root::int8 AS table, a.attname AS name, quote_ident(a.attname) AS quoted,
     format_type(atttypid, atttypmod) AS type_name, typcategory AS category,
-    CASE WHEN typnamespace = 'pg_catalog'::regnamespace THEN typname ELSE '' END AS base_type,
+    CASE WHEN typtype = 'm' THEN 'anymultirange'
+        WHEN typnamespace = 'pg_catalog'::regnamespace THEN typname ELSE '' END AS base_type,
     CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(greatest(atttypmod, modifier), -1) - 4 END
         AS length_max,
     (SELECT enumlabel FROM pg_enum WHERE enumtypid = base ORDER BY enumsortorder LIMIT 1) AS first_label,
-    facts.is_required OR bases.is_required AS is_required, is_unique, is_listed,
+    facts.is_required OR bases.is_required AS is_required, is_unique, has_equal_nulls, is_listed,
     ARRAY(
         SELECT json_build_object('name', s.oid::regclass, 'rises', seqincrement > 0, 'cycles', seqcycle,
             'end', CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END,

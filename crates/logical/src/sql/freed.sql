@@ -36,7 +36,13 @@ JOIN pg_class c ON (c.tableoid, c.oid) = (refclassid, refobjid), pg_roles exempt
 WHERE c.relrowsecurity AND NOT (owner.rolsuper OR owner.rolbypassrls)
     AND (c.relforcerowsecurity OR NOT pg_has_role(owner.oid, c.relowner, 'usage'))
     AND (exempt.rolsuper OR exempt.rolbypassrls) AND exempt.rolname NOT IN ('app', 'admin')
-    AND pg_has_role(owner.oid, exempt.oid, 'usage') AND exempt.oid IN (
-        SELECT relowner FROM pg_class WHERE relhasrules AND oid >= 16384
-        UNION SELECT proowner FROM pg_proc WHERE prosecdef)
+    AND (pg_has_role(owner.oid, exempt.oid, 'usage')
+        OR owner.rolname IN ('app', 'admin') AND c.relforcerowsecurity AND :app_joins_all)
+    AND v.relkind <> 'm' AND NOT EXISTS (
+        SELECT FROM pg_options_to_table(v.reloptions)
+        WHERE ev_type = '1' AND CASE option_name WHEN 'security_invoker' THEN option_value::bool END)
+    AND EXISTS (
+        SELECT FROM pg_class its JOIN pg_rewrite rule ON rule.ev_class = its.oid
+        JOIN pg_depend d ON (d.classid, d.objid, d.refclassid, d.refobjid) = (rule.tableoid, rule.oid, c.tableoid, c.oid)
+        WHERE its.relowner = exempt.oid AND its.relkind <> 'm')
 ORDER BY what

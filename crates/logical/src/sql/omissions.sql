@@ -41,6 +41,12 @@ FROM pg_class v JOIN pg_roles r ON r.oid = v.relowner JOIN pg_rewrite w ON ev_cl
 JOIN pg_depend ON (classid, objid) = (w.tableoid, w.oid) JOIN pg_class c ON (c.tableoid, c.oid) = (refclassid, refobjid)
 WHERE v.relkind = 'v' AND (rolsuper OR rolbypassrls) AND c.relrowsecurity AND c.relforcerowsecurity
 UNION ALL
+SELECT DISTINCT format('the exemption of %I''s functions from running policies', rolname),
+    'a policy that raises an error, or `row_security = off`, fails them'
+FROM pg_class, pg_roles r
+WHERE relrowsecurity AND (rolsuper OR rolbypassrls) AND r.oid IN (SELECT proowner FROM pg_proc WHERE prosecdef)
+    AND (relforcerowsecurity OR NOT pg_has_role(r.oid, relowner, 'usage') OR relowner = nullif(to_regrole('app'), r.oid))
+UNION ALL
 SELECT 'the connection limit of the database', 'it is zero'
 FROM pg_database WHERE datname = current_database() AND datconnlimit = 0
 UNION ALL

@@ -29,13 +29,20 @@ const DATABASES: &str = "select pg_catalog.json_build_array(
         case encoding when 0 then 'SQL_ASCII' else 'UTF8' end)
         order by datname))
     from pg_catalog.pg_database where datname <> 'template0'";
-/// What `pg_dump` leaves out: the versions of extensions, what belongs to each, and invalid indexes.
+/// What `pg_dump` leaves out: the versions of extensions, what belongs to each, invalid indexes, and
+/// the type of an identity's sequence.
 const NOT_DUMPED: &str = "set search_path = '';
     select format('Extension %I has version %s', extname, extversion) from pg_extension order by extname;
     select format('Extension %I has %s', extname, pg_describe_object(classid, objid, 0)) collate \"C\"
     from pg_depend join pg_extension on (refclassid, refobjid) = (pg_extension.tableoid, oid)
     where deptype = 'e' order by 1;
-    select 'Invalid: ' || pg_get_indexdef(indexrelid) from pg_index where not indisvalid order by 1";
+    select 'Invalid: ' || pg_get_indexdef(indexrelid) from pg_index join pg_class on oid = indexrelid
+    where not indisvalid and relpersistence <> 't' order by 1;
+    select format('Sequence %s has type %s', seqrelid::regclass, seqtypid::regtype) collate \"C\"
+    from pg_sequence join pg_class s on oid = seqrelid
+    join pg_depend on (classid, objid, deptype) = (s.tableoid, oid, 'i')
+    join pg_attribute on (attrelid, attnum) = (refobjid, refobjsubid)
+    where seqtypid <> atttypid and relpersistence <> 't' order by 1";
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  silt diff shop/main shop/pr-7\n  \

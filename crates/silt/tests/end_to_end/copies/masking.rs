@@ -147,3 +147,18 @@ async fn no_key_makes_a_draft_keep_what_looks_personal() {
     let chosen = "[public.people]\nssn = 'keep'\nbirth_date = 'keep'\nprofile = 'hide'";
     import(&cluster, &source, chosen, "").await.success();
 }
+
+#[tokio::test]
+async fn hiding_gives_what_the_constraints_allow() {
+    let schema = r#"create type span as range (subtype = float8);
+        create table t (code text primary key, name text unique nulls not distinct,
+            spans span_multirange not null, facts jsonb check (facts is null or facts->>'a' is not null));
+        insert into t values ('hunter', 'one', '{[1,2]}', '{"a": 1}'), ('other', 'two', '{}', null);
+        create table u (code text not null references t); insert into u values ('hunter')"#;
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    let rules = "[public.t]\ncode = 'hide'\n[public.u]\ncode = 'hide'";
+    import(&cluster, &source, rules, "").await.success();
+    let row =
+        "select code = 'hunter', name = 'one', spans, facts is null from t join u using (code)";
+    assert_eq!(cluster.connect("shop/main").await.value(row).await, "f|f|{}|t");
+}

@@ -4,6 +4,7 @@ mod answers;
 mod app_role;
 mod contents;
 mod differences;
+mod exemptions;
 mod first_import;
 mod loading;
 mod masking;

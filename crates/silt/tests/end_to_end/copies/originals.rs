@@ -18,17 +18,23 @@ fn rules(phone: &str) -> String {
 #[tokio::test]
 async fn a_value_that_the_schema_quotes_is_masked_there_too() {
     let schema = format!(
-        "{USERS} comment on table users is 'für Ada O''Hunter, who has 447700912345.';
+        r"{USERS} comment on table users is 'für Ada O''Hunter, who has 447700912345.';
         create table tickets (assignee text default 'Hunter@example.com', size int default 1000);
         create function is_banned(text) returns bool language sql as $$ select $1 = 'hunter@example.com' $$;
         create view chosen as select date_trunc('month', '2020-02-02'::timestamp)::date from users
             where phone = 447700912345 and town = 'New York' and is_banned(email);
+        create function footer() returns text language sql as $$ select E'To:\nhunter@example.com' $$;
+        create function split() returns text language sql as $$ select 'other@example.com FOR VALUES FROM (' $$;
+        create table ranges (email text) partition by range (email);
+        create table rest partition of ranges for values from ('other@example.com') to (maxvalue);
         alter database postgres set application_name = 'hunter@example.com'"
     );
     let (cluster, source) = tokio::join!(Cluster::start_embedded(), Hosted::with(&schema));
     let refusal = import(&cluster, &source, &rules("hash"), "").await.failure();
     let (_, fatal) = refusal.split_once("nothing was copied").expect(&refusal);
     assert!(fatal.contains("is_banned") && !fatal.contains("comment"), "{refusal}");
+    let named = ["function footer", "function split", "attach rest"].map(|it| fatal.contains(it));
+    assert_eq!(named, [true, true, false], "{refusal}");
     let said = import(&cluster, &source, &rules("hash"), "--partial").await;
     for note in [
         "out a value of public.users.email in function is_banned",
@@ -92,4 +98,14 @@ async fn a_stricter_refresh_waits_for_a_choice() {
     let phones = "select count(phone) from users";
     assert_eq!(cluster.connect("shop/main").await.number(phones).await, 2);
     refresh("keep", "").await.success();
+
+    source.superuser.execute("alter table users rename to people").await;
+    let renamed = async |column, rule| {
+        let rules = rules(rule).replace("users", "people").replace("phone", column);
+        import(&cluster, &source, &rules, "--refresh").await
+    };
+    assert!(renamed("phone", "hide").await.failure().contains("users.phone"));
+    source.superuser.execute("alter table people rename phone to mobile").await;
+    assert!(renamed("mobile", "hide").await.failure().contains("users.phone"));
+    renamed("mobile", "keep").await.success();
 }

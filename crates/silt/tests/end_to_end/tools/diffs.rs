@@ -9,12 +9,25 @@ const DIFF: &str = "diff shop/main shop/fork";
 #[tokio::test]
 async fn an_update_of_an_extension_is_a_difference() {
     let cluster = Cluster::start().await;
-    cluster.create_tenant("shop").await.execute("CREATE EXTENSION pg_trgm VERSION '1.3'").await;
+    let schema = "CREATE EXTENSION pg_trgm VERSION '1.3';
+        CREATE TABLE a (id bigint GENERATED ALWAYS AS IDENTITY)";
+    cluster.create_tenant("shop").await.execute(schema).await;
     cluster.silt("branch create shop/fork --from main").await;
     cluster.connect("shop/fork").await.execute("ALTER EXTENSION pg_trgm UPDATE").await;
     let diff = cluster.try_silt(DIFF).await.success();
     assert!(diff.contains("-Extension pg_trgm has version 1.3"), "{diff}");
     assert!(diff.contains("+Extension pg_trgm has function public.strict_word_sim"), "{diff}");
+
+    // Of what else `pg_dump` leaves out, an identity's type counts, and a temporary index does not.
+    let fork = cluster.connect("shop/fork").await;
+    let changes = "ALTER SEQUENCE a_id_seq AS smallint;
+        CREATE TEMP TABLE x (a int) PARTITION BY LIST (a);
+        CREATE TEMP TABLE y PARTITION OF x DEFAULT; CREATE INDEX ON ONLY x (a)";
+    fork.execute(changes).await;
+    let diff = cluster.try_silt(DIFF).await.success();
+    let shown =
+        ["+Sequence public.a_id_seq has type smallint", "Invalid"].map(|it| diff.contains(it));
+    assert_eq!(shown, [true, false], "{diff}");
 }
 
 #[tokio::test]
