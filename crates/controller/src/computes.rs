@@ -20,6 +20,7 @@ use silt_wire::protocol::compute::{self, ComputeInfo, ServerLog};
 use silt_wire::protocol::control::ComputeAdvice;
 use silt_wire::{Dialer, Role};
 
+pub use self::stops::Unlogged;
 use crate::cluster::{Nodes, Shards};
 use crate::history;
 use crate::rows::{self, Compute, Key, Row, Rows, Slot, Timeline, Transaction};

@@ -7,6 +7,7 @@ use silt_base::{Context, Error, ErrorKind, Result};
 use silt_wire::protocol::compute::unlogged_data_lost;
 
 use super::{BranchPath, Branches};
+use crate::computes::Unlogged;
 use crate::rows::{Branch, Receipt, RequestId, Slot, Tenant, TenantFacts, Timeline};
 
 impl Branches {
@@ -46,10 +47,15 @@ impl Branches {
                 }
             }
         }
-        let mut loss = self.computes.stop_in(&slots, kill).await?;
+        // The row alone would not do: a stop that waited for the same writer may have cleared its doubt.
+        let (mut loss, is_in_doubt) = match self.computes.stop_in(&slots, kill).await? {
+            Unlogged::Lost(loss) => (Some(loss), false),
+            heard => (None, matches!(heard, Unlogged::InDoubt)),
+        };
         if loss.is_none()
             && !kill
-            && let Some(timeline) = self.if_in_doubt(timeline).await?
+            && let Some(timeline) = self.rows.get(&Timeline::at(timeline)).await?
+            && (timeline.may_have_crashed || is_in_doubt)
         {
             let has_lost = Box::pin(self.has_lost_rows(&timeline, None)).await;
             let has_lost =

@@ -38,7 +38,7 @@ impl Branches {
         Ok(answer != Ok(Ok(false)))
     }
 
-    pub(super) async fn if_in_doubt(&self, timeline: TimelineRef) -> Result<Option<Timeline>> {
+    async fn if_in_doubt(&self, timeline: TimelineRef) -> Result<Option<Timeline>> {
         Ok(self.rows.get(&Timeline::at(timeline)).await?.filter(|it| it.may_have_crashed))
     }
 

@@ -21,6 +21,13 @@ const STILL_STOPPING: &str =
 /// A host that has died counts as down sooner than this.
 const SILENCE_PATIENCE: Duration = Duration::from_secs(5);
 
+/// What a stop has heard of a writer's unlogged data.
+pub enum Unlogged {
+    Saved,
+    InDoubt,
+    Lost(Error),
+}
+
 impl Computes {
     /// Stops a compute and ends its lease. If its host is down, the host is told when it is back.
     pub async fn stop(&self, compute: &Compute, kill: bool) -> Result<()> {
@@ -32,11 +39,15 @@ impl Computes {
         self.stop_in(&self.rows.all(Slot::of(timeline)).await?, true).await.map(drop)
     }
 
-    /// Stops the computes of `slots`. Returns why that has lost unlogged data, if a host says that it has.
-    pub async fn stop_in(&self, slots: &[Slot], kill: bool) -> Result<Option<Error>> {
+    /// Stops the computes of `slots`, and returns the worst that became of their unlogged data.
+    pub async fn stop_in(&self, slots: &[Slot], kill: bool) -> Result<Unlogged> {
         let computes = slots.iter().flat_map(Slot::computes);
         let stops = join_all(computes.map(|compute| self.stop_and_tell_loss(compute, kill))).await;
-        stops.into_iter().try_fold(None, |loss, stop| Ok(loss.or(stop?)))
+        stops.into_iter().try_fold(Unlogged::Saved, |worst, stop| {
+            Ok(match (worst, stop?) {
+                (worse @ Unlogged::Lost(_), _) | (worse, Unlogged::Saved) | (_, worse) => worse,
+            })
+        })
     }
 
     /// Like a clean [`Self::stop`], for a compute that is about to be fenced. It waits for as long as
@@ -96,7 +107,11 @@ impl Computes {
         if stopped.is_ok() { Ok(()) } else { self.record_doubt(writer).await }
     }
 
-    async fn stop_and_tell_loss(&self, compute: &Compute, kill: bool) -> Result<Option<Error>> {
+    async fn stop_and_tell_loss(&self, compute: &Compute, kill: bool) -> Result<Unlogged> {
+        let unless_saved = |is_saved: bool| match is_saved || compute.pin.is_some() {
+            true => Unlogged::Saved,
+            false => Unlogged::InDoubt,
+        };
         let answer = match kill {
             true => {
                 self.nodes
@@ -107,7 +122,7 @@ impl Computes {
         };
         match answer {
             Err(loss) if loss.kind() == ErrorKind::Conflict => {
-                self.record_vanished(compute).await.map(|()| Some(loss))
+                self.record_vanished(compute).await.map(|()| Unlogged::Lost(loss))
             }
             Err(slow) if slow.kind() == ErrorKind::Busy => Err(slow),
             Err(error) if !self.nodes.roster().is_down(compute.host) => Err(error),
@@ -115,9 +130,9 @@ impl Computes {
             Err(error) if !kill && self.nodes.is_reached_by_another_controller(compute.host) => {
                 Err(error)
             }
-            Err(_) => self.record_lost(compute).await.map(|()| None),
-            Ok(()) if kill => self.record_gone(compute).await.map(|()| None),
-            Ok(()) => self.record_over(compute).await.map(|()| None),
+            Err(_) => self.record_lost(compute).await.map(|()| unless_saved(false)),
+            Ok(()) if kill => self.record_gone(compute).await.map(|()| unless_saved(false)),
+            Ok(()) => self.record_over(compute).await.map(unless_saved),
         }
     }
 
@@ -149,12 +164,12 @@ impl Computes {
         }
     }
 
-    /// Ends the lease of a compute that its host says is over.
-    pub async fn record_over(&self, compute: &Compute) -> Result<()> {
+    /// Ends the lease of a compute that its host says is over. Returns whether its end was clean.
+    pub async fn record_over(&self, compute: &Compute) -> Result<bool> {
         let host = self.host(compute).with_timeout(PROMPT_ANSWER);
         match compute.pin.is_some() || host.has_kept_unlogged_data(compute.id).await == Ok(true) {
-            true => self.end_lease(compute, Ending::Clean).await,
-            false => self.record_vanished(compute).await,
+            true => self.end_lease(compute, Ending::Clean).await.map(|()| true),
+            false => self.record_vanished(compute).await.map(|()| false),
         }
     }
 
