@@ -1,16 +1,16 @@
 # Commits that returned after a rescue got no branch
 
-**Found by** a model's outside test of the core.
+**Found by** two models' outside tests of the core. In each case two acceptors returned with a confirmed commit, and no `late-` branch was made.
 
-**Seen.** Two acceptors returned after a rescue with a confirmed commit. No `late-` branch was made if the rescued branch had been restored or undeleted, or had slept for longer than its history window.
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| The branch had been undeleted or restored; or the rescue had finished a waiting deletion or restore | The task looked for a branch on the rescue's fork, and then for any that counted a rescue. A restore's keeper counts none of its own | Any branch counts, even a deleted one, whose own past includes the rescued timeline. Forks of it do not | `so_do_those_of_a_branch_that_was_deleted_and_undeleted_since`, `so_do_those_of_a_branch_that_was_restored_to_before_the_rescue` |
+| The history window had passed | Cleanup dropped the state from which the commits go on: as a final timeline's, or as claimed by no branch | That state stays while such a branch exists | none in Rust |
+| The rescue had joined a deposed writer's longer tail | Only LSNs were compared | The write-off records the tail's term, and a later author's WAL is not that tail | `a_joined_tail_covers_no_commit_of_a_later_writer` |
+| The survivor had none of a fork's WAL | The branch went on from the parent, so the rescued timeline had no pin, and was reclaimed | Its successor pins it until the latecomers are fenced or removed, or the branch is gone | `so_do_those_of_a_fork_whose_wal_the_survivor_never_had` |
 
-**Cause.** The task looked for a branch directly on the rescue's fork, and else ended. And cleanup took the rescued timeline for final, and dropped the state from which the commits go on.
+**Left.** A branch that was reset does not descend from the rescued timeline. To accept any descendant would bring a purged branch's commits back.
+In the last case, a successor that ends unwritten is reclaimed, and nothing leads to its own successor. Commits that were already dropped stay so.
 
-**Fix.** Any rescued branch that descends from that fork counts, and the task waits for a deleted one. Cleanup keeps a rescued timeline's last state.
-
-**Left.** A branch that was reset, or restored to before the rescue, does not descend from it. To accept any descendant would bring a purged branch's commits back.
-Commits that were already dropped stay so.
-
-**Cost.** One more read of the catalog in the cleanup of an ended timeline, and that state's space.
-
-**Test.** `so_do_those_of_a_branch_that_was_deleted_and_undeleted_since`. The case of the window has none in Rust.
+**Cost.** The last state of a rescued timeline keeps its space. Its cleanup, and the task, list the tenant's branches. A write-off has one more
+optional field, `tail_term`, which earlier releases skip. A restore, a rescue or a kept deletion reads the write-off once more.

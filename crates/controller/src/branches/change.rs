@@ -366,14 +366,16 @@ impl Branches {
         old: &Timeline,
         end: TermLsn,
     ) -> Result<Timeline> {
-        match take_heir(transaction, old, Some(end.position)).await? {
-            Some(heir) => Ok(heir),
+        let successor = match take_heir(transaction, old, Some(end.position)).await? {
+            Some(heir) => heir,
             None => {
                 let point = self.history.kept_point(transaction, old, end.position).await?;
                 let author = end.author.max(point.author);
-                Ok(history::add_fork(transaction, &Point { author, ..point }))
+                history::add_fork(transaction, &Point { author, ..point })
             }
-        }
+        };
+        super::late_seals::pin_for_latecomers(transaction, old, &successor).await?;
+        Ok(successor)
     }
 }
 

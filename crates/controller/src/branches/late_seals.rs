@@ -1,15 +1,13 @@
 //! What is left to do for a timeline that has ended without a majority of its acceptors.
 
-use std::future::ready;
-
-use futures::{StreamExt, TryStreamExt};
-use silt_base::{Error, ErrorKind, Member, Result};
+use silt_base::{Error, ErrorKind, Member, Result, Term};
 use silt_consensus::TimelineState;
 
 use super::{Branches, new_branch, put_branch};
 use crate::history::{self, Point};
 use crate::rows::{
-    AuditEntry, Branch, DeletedBranch, Eras, Pin, Row, Tenant, Timeline, TimelineRef, WriteOff,
+    AuditEntry, Branch, Eras, Holder, Pin, Row, Tenant, Timeline, TimelineRef, Transaction, Work,
+    WriteOff,
 };
 
 impl Branches {
@@ -21,7 +19,14 @@ impl Branches {
                 let announce = Box::pin(self.history.search.announce_heir(timeline.reference()));
                 let (announced, fenced) =
                     tokio::join!(announce, self.fence_latecomers(timeline, write_off));
-                announced.and(fenced)
+                let outcome = announced.and(fenced);
+                if timeline.is_ended
+                    && is_empty_fork(timeline, write_off)
+                    && (outcome.is_ok() || self.history.continuation_of(timeline).await?.is_none())
+                {
+                    self.unpin(timeline).await?;
+                }
+                outcome
             }
             None => self.seal(timeline).await.map(drop),
         }
@@ -64,10 +69,10 @@ impl Branches {
             return Err(Error::busy("the rescue has not finished"));
         }
         let end = self.history.log(rescued).seal_in_detail().await?.saved;
-        if end.position <= write_off.tail_end.unwrap_or(write_off.end) {
+        if write_off.covers(end) {
             return Ok(());
         }
-        let Some(source) = &self.continuation_of(rescued, write_off).await? else { return Ok(()) };
+        let Some(source) = &self.history.continuation_of(rescued).await? else { return Ok(()) };
         let name = &format!("late-{}", rescued.id);
         let keep = self.rows.transact(|transaction| async move {
             let is_as_seen = |it: Branch| it.timeline == source.timeline && it.change.is_none();
@@ -101,31 +106,37 @@ impl Branches {
         keep.await
     }
 
-    /// The branch that went on from where the rescue ended `rescued`. There is none if it has been
-    /// purged or reset since, or got the late commits after all.
-    async fn continuation_of(
-        &self,
-        rescued: &Timeline,
-        write_off: WriteOff,
-    ) -> Result<Option<Branch>> {
-        let forks = self.rows.all(Pin::on_position(rescued.id, write_off.end)).await?;
-        let is_fork = |it: &Timeline| forks.iter().any(|pin| pin.holder.0 == it.id.0);
-        let tenant = rescued.tenant.id;
-        let named = || self.rows.scan(Branch::of(tenant));
-        let deleted = self.rows.scan(DeletedBranch::starting(tenant, "")).map_ok(|it| it.branch);
-        // Again at the end, for one that is undeleted meanwhile.
-        let all = named().chain(deleted).chain(named());
-        let mut candidates = all.try_filter(|it| ready(it.rescues > 0));
-        while let Some(branch) = candidates.try_next().await? {
-            let key = Timeline::at(TimelineRef { tenant, id: branch.timeline });
-            let Some(timeline) = self.rows.get(&key).await? else {
-                return Err(Error::busy("a rescued branch is being changed"));
-            };
-            let ancestry = self.history.ancestry(&timeline).await.map_err(Error::busy)?;
-            if ancestry.timelines().iter().any(is_fork) {
-                return Ok(Some(branch));
+    /// Lets go of a timeline that only [`pin_for_latecomers`] has kept.
+    async fn unpin(&self, rescued: &Timeline) -> Result<()> {
+        let pins = &self.rows.all(Pin::on_position(rescued.id, rescued.start)).await?;
+        let release = self.rows.transact(|transaction| async move {
+            for pin in pins {
+                history::release_pin(&transaction, rescued.tenant.id, *pin).await?;
             }
-        }
-        Ok(None)
+            Ok(())
+        });
+        release.await
     }
+}
+
+/// A rescue that kept none of `old`'s WAL leaves its `successor` forked from an ancestor. Nothing would
+/// then keep `old` for the acceptors that may return with that WAL, so the successor pins it until they
+/// are fenced.
+pub(super) async fn pin_for_latecomers(
+    transaction: &Transaction,
+    old: &Timeline,
+    successor: &Timeline,
+) -> Result<()> {
+    let write_off = transaction.get(&WriteOff::at(old.id)).await?;
+    if write_off.is_some_and(|it| is_empty_fork(old, it)) && successor.start == old.start {
+        let holder = Holder(successor.id.0);
+        transaction.put(&Pin { timeline: old.id, position: old.start, holder, author: Term(0) });
+        transaction.put(&Work::Seal(old.reference()).now());
+    }
+    Ok(())
+}
+
+/// Nothing else pins the start of such a timeline, since its parent holds that position.
+fn is_empty_fork(rescued: &Timeline, write_off: WriteOff) -> bool {
+    rescued.parent.is_some() && write_off.end == rescued.start
 }

@@ -45,7 +45,10 @@ impl History {
         let branches = self.rows.scan(Branch::of(tenant)).chain(deleted);
         let origins = origins(&branches.try_collect::<Vec<_>>().await?);
         for timeline in ended {
-            if self.may_be_claimed(timeline, &origins).await? {
+            // Acceptors that return after a rescue may have commits that go on from its last state.
+            if self.may_be_claimed(timeline, &origins).await?
+                || !matches!(Box::pin(self.continuation_of(timeline)).await, Ok(None))
+            {
                 continue;
             }
             let drop = self.rows.transact(|transaction| async move {

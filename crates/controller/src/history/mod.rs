@@ -2,6 +2,7 @@
 
 mod abandoned;
 mod ancestry;
+mod continuations;
 mod dates;
 mod gaps;
 mod head;

@@ -8,6 +8,7 @@ use silt_base::{
     ComputeId, Error, Generation, Lsn, Member, Membership, NodeName, Result, TenantId, Term,
     TimelineId, TimelineSpec, planted,
 };
+use silt_consensus::TermLsn;
 
 use super::{Key, Row, TenantFacts};
 
@@ -347,9 +348,19 @@ pub struct WriteOff {
     pub heir: Option<TimelineId>,
     /// Where that tail ended.
     pub tail_end: Option<Lsn>,
+    /// The last writer that the survivor followed. Earlier releases did not record it.
+    pub tail_term: Option<Term>,
 }
 
 impl WriteOff {
+    /// Whether the rescue kept all that is committed in a log that was sealed at `sealed`. A later
+    /// writer than the tail's has put other WAL in the tail's place.
+    pub fn covers(&self, sealed: TermLsn) -> bool {
+        let is_in_tail = self.tail_end.is_some_and(|end| sealed.position <= end)
+            && self.tail_term.is_none_or(|term| sealed.author <= term);
+        sealed.position <= self.end || is_in_tail
+    }
+
     pub fn at(timeline: TimelineId) -> Key<Self> {
         Key::new(timeline)
     }

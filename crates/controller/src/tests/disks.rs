@@ -1,6 +1,7 @@
 //! Which of the acceptors' disks the catalog turns away.
 
-use silt_base::{Generation, Incarnation, Lsn, Member, Membership};
+use silt_base::{Generation, Incarnation, Lsn, Member, Membership, Term};
+use silt_consensus::TermLsn;
 use silt_objects::disks;
 use silt_wire::Role;
 
@@ -19,7 +20,15 @@ async fn a_removal_retires_no_disk_that_a_fork_of_a_rescued_branch_waits_for() {
     let membership = Some(Membership { generation: Generation(1), members, successors: None });
     let pin = main.child(Lsn(200)).pin().unwrap();
     fixture.put(&Timeline { membership, is_ended: true, ..main.clone() }).await;
-    fixture.put(&WriteOff { timeline: main.id, end: START, heir: None, tail_end: None }).await;
+    fixture
+        .put(&WriteOff {
+            timeline: main.id,
+            end: START,
+            heir: None,
+            tail_end: None,
+            tail_term: None,
+        })
+        .await;
     fixture.put(&main.child(START).pin().unwrap()).await;
     fixture.put(&pin).await;
     let is_retired = async |node| {
@@ -104,4 +113,14 @@ async fn a_controller_that_slept_through_a_removal_neither_uses_the_node_nor_bri
         () = sleeper.nodes.keep_time(&sleeper.node) => {}
         () = silt_testkit::until("one that still runs joins again", is_back) => {}
     }
+}
+
+#[test]
+fn a_joined_tail_covers_no_commit_of_a_later_writer() {
+    let (timeline, tail_end, tail_term) = (silt_base::TimelineId(1), Some(Lsn(300)), Some(Term(2)));
+    let write_off = WriteOff { timeline, end: Lsn(100), heir: None, tail_end, tail_term };
+    let covers =
+        |position, term| write_off.covers(TermLsn { position: Lsn(position), author: Term(term) });
+    assert!(covers(100, 3) && covers(200, 1) && covers(300, 2));
+    assert!(!covers(200, 3) && !covers(300, 3) && !covers(301, 2));
 }

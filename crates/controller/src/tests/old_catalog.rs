@@ -143,7 +143,13 @@ async fn a_controller_that_knows_no_acceptor_neither_finds_a_wal_empty_nor_gives
 async fn the_search_for_a_wal_ends_once_it_is_written_off() {
     let fixture = with_unknown_acceptors().await;
     fixture
-        .put(&WriteOff { timeline: fixture.main.id, end: START, heir: None, tail_end: None })
+        .put(&WriteOff {
+            timeline: fixture.main.id,
+            end: START,
+            heir: None,
+            tail_end: None,
+            tail_term: None,
+        })
         .await;
     fixture.controller.healer.memberships.repair(fixture.main.reference()).await.unwrap();
 }

@@ -1,6 +1,6 @@
 //! Makes the *heir*: the fork that has a survivor's tail as its first WAL.
 
-use silt_base::{Error, Generation, Lsn, Membership, Result, TimelineId, TimelineSpec};
+use silt_base::{Error, Generation, Lsn, Membership, Result, Term, TimelineId, TimelineSpec};
 use silt_log_client::{Log, WriterOptions, archive};
 
 use super::Rescuer;
@@ -12,6 +12,8 @@ use crate::rows::Timeline;
 pub(super) struct RescuedTimeline {
     pub spec: TimelineSpec,
     pub end: Lsn,
+    /// The last writer that the survivor followed.
+    pub term: Term,
     /// Whether it gets [a branch of its own](TailFate::OwnBranch).
     pub is_aside: bool,
 }
@@ -59,7 +61,9 @@ impl Rescuer {
             Ok(end)
         };
         match write.await {
-            Ok(end) => Ok(Some(RescuedTimeline { spec, end, is_aside })),
+            Ok(end) => {
+                Ok(Some(RescuedTimeline { spec, end, term: status.history.term(), is_aside }))
+            }
             Err(error) => {
                 log.delete().await.ok();
                 Err(error)

@@ -332,9 +332,10 @@ impl Rescuer {
             }
             // Its WAL will never move, so it must not keep a survivor from being drained.
             crate::cluster::unindex(&transaction, &row);
-            let (heir, tail_end) =
-                heir.filter(|it| !it.is_aside).map(|it| (it.spec.id, it.end)).unzip();
-            transaction.put(&WriteOff { timeline: row.id, end, heir, tail_end });
+            let joined = heir.filter(|it| !it.is_aside);
+            let (heir, tail_end) = joined.map(|it| (it.spec.id, it.end)).unzip();
+            let tail_term = joined.map(|it| it.term);
+            transaction.put(&WriteOff { timeline: row.id, end, heir, tail_end, tail_term });
             transaction.put(&Work::Seal(row.reference()).now());
             Ok(true)
         });

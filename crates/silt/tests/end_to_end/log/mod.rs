@@ -5,6 +5,7 @@ mod credentials;
 mod disks;
 mod durability;
 mod last_copy;
+mod late_commits;
 mod ledger;
 mod members;
 mod neighbours;

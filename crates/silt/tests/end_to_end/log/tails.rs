@@ -16,7 +16,7 @@ use super::survivors::{
     write,
 };
 
-const SERVERS: [&str; 2] = ["pageserver-1", "pageserver-2"];
+pub(super) const SERVERS: [&str; 2] = ["pageserver-1", "pageserver-2"];
 
 /// Returns the cluster after its rescue.
 async fn rescue_after(later_writers: usize, commands: &str) -> Cluster {
@@ -64,7 +64,7 @@ async fn strand_after(cluster: Cluster, later_writers: usize, commands: &str) ->
     cluster
 }
 
-async fn assert_all_is_kept(cluster: &Cluster, branch: &str) {
+pub(super) async fn assert_all_is_kept(cluster: &Cluster, branch: &str) {
     assert_eq!(notes(cluster, branch).await, ["old", "late"]);
     cluster.silt("scrub shop").await;
 }
@@ -141,73 +141,6 @@ async fn restore_a_catalog_from_before(rescue: impl AsyncFnOnce(&Cluster)) {
     cluster.silt("rescue shop/main --accept-loss").await;
     assert_eq!(notes(&cluster, &heir.name).await, ["old", "late"]);
     assert_eq!(notes(&cluster, "fork").await, ["old", "late", "new"]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn commits_on_acceptors_that_return_after_a_rescue_get_a_branch_of_their_own() {
-    rescue_before_acceptors_return(0, false).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn so_do_those_on_one_that_returns_to_the_survivor() {
-    rescue_before_acceptors_return(1, false).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn so_do_those_of_a_branch_that_was_deleted_and_undeleted_since() {
-    rescue_before_acceptors_return(0, true).await;
-}
-
-async fn rescue_before_acceptors_return(disks_lost: usize, is_undeleted: bool) {
-    const AWAY: [&str; 2] = ["acceptor-1", "acceptor-2"];
-    const SPARES: [&str; 2] = ["acceptor-4", "acceptor-5"];
-    let cluster = shop().await;
-    if is_undeleted {
-        cluster.silt("up --detach --acceptors 5").await;
-        futures::future::join_all(SPARES.map(|node| cluster.shut_down(node))).await;
-    }
-    cluster.kill_node(SURVIVOR).await;
-    write(&cluster, "main", "late").await;
-    for node in SERVERS.into_iter().chain(AWAY) {
-        cluster.kill_node(node).await;
-    }
-    for node in SERVERS.into_iter().chain([SURVIVOR]) {
-        cluster.start_node(node).await;
-    }
-    if is_undeleted {
-        for node in SPARES {
-            cluster.start_node(node).await;
-            until_state_is(&cluster, node, NodeState::Up).await;
-        }
-    }
-    let (lost, off) = AWAY.split_at(disks_lost);
-    for node in lost {
-        std::fs::remove_dir_all(cluster.dir_of(node)).unwrap();
-        cluster.start_node(node).await;
-    }
-    for node in off {
-        until_state_is(&cluster, node, NodeState::Down).await;
-    }
-    until("it is stranded", async || cluster.silt("rescue").await.contains("shop/main")).await;
-    cluster.silt(&format!("rescue shop/main --accept-loss --switched-off {}", off.join(","))).await;
-    if is_undeleted {
-        cluster.connect("shop/main").await.execute("CREATE TABLE since ()").await;
-        for verb in ["unprotect", "delete", "undelete"] {
-            cluster.silt(&format!("branch {verb} shop/main")).await;
-        }
-    }
-    // So that the task which waits for them has run.
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-
-    for node in off {
-        cluster.start_node(node).await;
-    }
-    let api = cluster.api().await;
-    let late = async || api.all_branches("shop", "late-").await.ok()?.pop();
-    let late = silt_testkit::eventually("they have a branch", late).await;
-    write(&cluster, "main", "new").await;
-    assert_all_is_kept(&cluster, &late.name).await;
-    assert_eq!(notes(&cluster, "main").await, ["old", "new"]);
 }
 
 /// Fails with `SILT_PLANTED_BUG=forks-need-no-proof`, as does the next.
