@@ -28,12 +28,14 @@ generation 1, so whatever an acceptor shows outranks them.
 and not its name: within a shard it is true up to its own position, which is checked against the confirmed upload.
 
 **Manifests of 0.2** are not rewritten, since that would open every idle timeline. `storage/legacy.rs` judges them by their contents. Each layer names its shard. One that never had
-a layer is refused if a layer in the folder has a version that it should list; an orphan of a crash has only later ones. That of the same shard of a timeline with the same fork point, and
-one whose layers cleanup has all dropped, still pass: a scrub finds the first, and the second is just what a crash before a cleanup's deletions leaves.
+a layer is refused if a layer in the folder has a version that it should list; an orphan of a crash has only later ones. One that has layers is refused if none of them lies in this
+timeline's folder, unless it was replaced meanwhile. Their ids are random, so that stops a sibling branch's.
 
-**Cost.** Four bytes an object, twelve for a snapshot. One more listing to open a shard for which 0.2 stored no layer.
+**What is left.** One whose layers cleanup has all dropped still passes elsewhere. Nothing in it names a shard, and beside unlisted layers it is just what a crash amid a
+cleanup's deletions leaves. The layer with the erasure that would bear it out may be the first to go, so any refusal would strand sound shards.
+
+**Cost.** Four bytes an object, twelve for a snapshot. One more request to open a shard from a manifest of 0.2. If all its layers are lost, it no longer opens from a page server's cache.
 
 **Tests.** `damaged_first_members_outrank_no_later_ones_and_still_show_a_writer`, `another_timeline_s_manifest_is_damage_though_it_lists_no_layer`,
-`a_manifest_without_a_seal_passes_only_in_its_own_shard`, `an_older_snapshot_does_not_pass_under_the_name_of_a_newer`.
-
-A further, partial fix is [built, but not released](../unreleased-storage-fixes.md).
+`a_manifest_without_a_seal_passes_only_in_its_own_shard`, `a_manifest_without_a_seal_passes_only_in_its_own_timeline`, `an_older_snapshot_does_not_pass_under_the_name_of_a_newer`.
+Two more hold that sound data opens: `a_manifest_without_a_seal_opens_though_a_layer_is_lost` and `a_manifest_without_a_seal_is_no_damage_if_it_goes_with_its_layers_while_it_is_read`.

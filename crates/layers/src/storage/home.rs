@@ -163,8 +163,13 @@ impl Home {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 Err(error) => return Err(error),
                 Ok(manifest) => {
-                    Box::pin(self.check_place(objects, &manifest)).await?;
-                    return Ok(Some((name, manifest)));
+                    let verdict = Box::pin(self.check_place(objects, &manifest)).await;
+                    // Its layers may have gone because it was replaced.
+                    if verdict.is_ok()
+                        || Box::pin(self.newest_manifest_name(objects)).await? == newest
+                    {
+                        return verdict.map(|()| Some((name, manifest)));
+                    }
                 }
             }
         }

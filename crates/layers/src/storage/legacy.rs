@@ -13,14 +13,32 @@ const FIRST_BLOCK_BYTES_MAX: u64 = 128 << 10;
 const LAYERS_EXAMINED_MAX: usize = 8;
 
 impl Home {
-    /// A manifest's layers name their shard. One that never had a layer says that the shard has no
-    /// version up to its position, so no layer in the folder may have one, not even an orphan.
+    /// A manifest's layers name their shard, and lie in no other timeline's folder. One that never
+    /// had a layer says that the shard has no version up to its position, so no layer in the folder
+    /// may have one, not even an orphan.
     pub(super) async fn check_place(self, objects: &Objects, manifest: &Manifest) -> Result<()> {
         let (Self::Timeline(name), true) = (self, manifest.is_unsealed) else { return Ok(()) };
         let misplaced =
             || Error::damaged(format_args!("the manifest of {self} is another shard's"));
-        if manifest.runs.iter().flat_map(|run| &run.layers).any(|it| it.shard != name.shard) {
+        let listed = Vec::from_iter(manifest.runs.iter().flat_map(|run| &run.layers));
+        if listed.iter().any(|it| it.shard != name.shard) {
             return Err(misplaced());
+        }
+        for layer in &listed {
+            // Some proxies break HEAD.
+            match objects.get_range(&self.layer_path(layer), 0..1).await.map_err(classify) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                // An object that was cut to nothing has no such range.
+                Err(_) if objects.head(&self.layer_path(layer)).await.is_ok() => return Ok(()),
+                found => return found.map(drop),
+            }
+        }
+        if let Some(layer) = listed.first() {
+            return Err(Error::damaged(format_args!(
+                "the manifest of {self} is another timeline's, or all its layers are missing, \
+                 such as {}",
+                self.layer_path(layer)
+            )));
         }
         let was_thinned = !manifest.surveys.is_empty() && manifest.kept.horizon > manifest.start;
         if !manifest.runs.is_empty() || was_thinned || manifest.position == manifest.start {

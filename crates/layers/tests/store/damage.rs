@@ -165,7 +165,6 @@ async fn a_manifest_without_a_seal_passes_only_in_its_own_shard() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a stray manifest hid a write")]
 async fn a_manifest_without_a_seal_passes_only_in_its_own_timeline() {
     let world = World::new().await;
     let (node, mut paths) = (world.node(), Vec::new());
@@ -184,6 +183,47 @@ async fn a_manifest_without_a_seal_passes_only_in_its_own_timeline() {
     let read =
         async { reader.store.timeline(name(1), origin).await?.get(key(1), START + 10).await };
     assert!(!read.await.is_ok_and(|it| it.value.is_none()), "a stray manifest hid a write");
+}
+
+/// Returns the paths of the manifest, which has lost its seal, and of its two layers.
+async fn stored_by_0_2(world: &World) -> [object_store::path::Path; 3] {
+    let node = world.node();
+    let timeline = node.root(name(1)).await;
+    let owner = node.own(&timeline).await;
+    for first in [0, 50] {
+        write_pages(&timeline, first..first + 1, 0).await;
+        owner.upload().await.unwrap();
+    }
+    let mut objects = world.list(&format!("{}/{}/manifests", name(1).timeline, Shard::WHOLE)).await;
+    let path = &objects[0].location;
+    let sealed = world.objects.get(path).await.unwrap().bytes().await.unwrap();
+    world.objects.put(path, without_seal(&sealed).into()).await.unwrap();
+    objects.extend(world.layers(name(1)).await);
+    Vec::from_iter(objects.into_iter().map(|it| it.location)).try_into().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_without_a_seal_opens_though_a_layer_is_lost() {
+    for lost in [1, 2] {
+        let world = World::new().await;
+        world.objects.delete(&stored_by_0_2(&world).await[lost]).await.unwrap();
+        assert!(world.node().root(name(1)).await.ingested() > START);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_without_a_seal_is_no_damage_if_it_goes_with_its_layers_while_it_is_read() {
+    for moment in (5..100).step_by(10) {
+        let world = World::new().await;
+        let (paths, reader) = (stored_by_0_2(&world).await, world.node());
+        let origin = Origin::Image(reader.store.image(IMAGE).await.unwrap());
+        reader.link.faults.lock().delay_min_ms = 10;
+        let deletion = async {
+            tokio::time::sleep(std::time::Duration::from_millis(moment)).await;
+            silt_objects::delete_all(&world.objects, paths.into()).await.unwrap();
+        };
+        tokio::join!(reader.store.timeline(name(1), origin), deletion).0.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]
