@@ -254,7 +254,7 @@ of the correctness review by their harm. A new file needs no line here.
 - [A tenant passes its storage limit between uploads](storage-limit-counts-only-uploads.md) (open)
 - [A table that is dropped after a restore is never freed](restore-pins-a-dropped-table.md) (open)
 - [`pg_prewarm` by reading fails on a sound table](prewarm-fails-after-an-eviction.md) (open)
-- [A moved shard counts as a standby on its new owner](new-owner-stays-a-standby.md) (open)
+- [A shard's new owner kept it as a standby](new-owner-stays-a-standby.md) (partly open)
 - [Large tenants, Amazon's S3 and restores on newer etcd are not tested](what-is-not-tested.md) (open)
 
 ## Faults of the checks

@@ -135,7 +135,8 @@ impl Store {
     }
 
     /// Makes timelines of a shard resident as their newest manifests list them, and opens none. The
-    /// shard is then a standby: it gives way to others, until [`Timeline::make_resident`].
+    /// shard is then a standby: it gives way to others, until [`Timeline::make_resident`] or
+    /// [`Timeline::own`].
     pub async fn mirror(
         &self,
         tenant: TenantId,

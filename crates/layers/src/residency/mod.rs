@@ -189,6 +189,14 @@ impl Residency {
         self.settle(&mut state, name, true);
     }
 
+    /// A standby that has taken over competes for room as any owner does.
+    pub fn note_owned(self: &Arc<Self>, name: ShardName) {
+        let mut state = self.state.lock();
+        if state.shards.get_mut(&name).is_some_and(|it| std::mem::take(&mut it.is_standby)) {
+            self.settle(&mut state, name, true);
+        }
+    }
+
     /// Follows a change to the stored layers of a timeline, if it is active. That is no use of it.
     pub fn note_change(self: &Arc<Self>, home: Home, listing: impl FnOnce() -> Listing) {
         let (Some(name), mut state) = (shard_of(home), self.state.lock()) else { return };

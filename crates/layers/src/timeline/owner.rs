@@ -112,6 +112,7 @@ impl Core {
         let unconfirmed = snapshot.stored.iter().filter(|run| run.upto > uploaded);
         ownership.ledger.lock().unreported_bytes = unconfirmed.map(|run| run.bytes).sum();
         self.adopt(snapshot, Some(ownership.clone())).await?;
+        self.shared.residency.note_owned((self.tenant(), self.shard()));
         Ok(Owner { core: self.clone(), ownership })
     }
 

@@ -164,6 +164,9 @@ async fn a_standby_follows_the_manifests_and_gives_way_to_a_server_s_own_shards(
     mirror().await;
     assert_eq!([1, 2].map(|tenant| is_resident(&standby, tenant)), [false, true]);
     assert_eq!(standby.store.residency_totals().refused_shards, 0);
+
+    standby.own(&standby.root(of_tenant(1)).await).await;
+    assert_eq!(standby.store.residency_totals().refused_shards, 1, "an owner is no standby");
 }
 
 #[tokio::test(start_paused = true)]
