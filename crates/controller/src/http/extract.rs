@@ -32,10 +32,17 @@ pub struct Call {
     _admitted: Admitted,
 }
 
+/// A caller whose token no transaction is bound to check. It chooses when its body comes, which may
+/// be after a revocation, so [`Body`] reads the token again.
+#[derive(Clone)]
+struct CheckedBeforeBody(Caller);
+
 impl Call {
     /// `about` is the tenant in the request's path, or empty.
-    async fn admit(parts: &Parts, controller: &Shared, about: &str) -> Result<Self, Error> {
-        Self::admit_with(Certainty::Read, parts, controller, about).await
+    async fn admit(parts: &mut Parts, controller: &Shared, about: &str) -> Result<Self, Error> {
+        let call = Self::admit_with(Certainty::Read, parts, controller, about).await?;
+        parts.extensions.insert(CheckedBeforeBody(call.caller));
+        Ok(call)
     }
 
     async fn admit_with(
@@ -53,8 +60,7 @@ impl Call {
 
     /// [`Call::reach`] for a caller whose token has only been guessed.
     async fn read_and_reach(&self, controller: &Shared, name: &str) -> Result<Tenant, Error> {
-        let Caller { token, key_date, tenant, address, .. } = self.caller;
-        controller.tokens.authenticate(token, key_date, tenant, address, Certainty::Read).await?;
+        read_token(controller, self.caller).await?;
         self.reach(controller, name).await
     }
 
@@ -68,6 +74,13 @@ impl Call {
             (tenant, _) => tenant,
         }
     }
+}
+
+/// Fails unless the caller's token is still in force.
+async fn read_token(controller: &Shared, caller: Caller) -> Result<(), Error> {
+    let Caller { token, key_date, tenant, address, .. } = caller;
+    controller.tokens.authenticate(token, key_date, tenant, address, Certainty::Read).await?;
+    Ok(())
 }
 
 async fn authenticate(
@@ -290,9 +303,13 @@ impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
     type Rejection = Refusal;
 
     async fn from_request(request: Request, state: &Shared) -> Result<Self, Refusal> {
+        let checked = request.extensions().get().cloned();
         let read = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state)).await;
         let bytes = read.map_err(|_| Error::invalid("the body took too long to arrive"))?;
         let bytes = bytes.map_err(Error::invalid)?;
+        if let Some(CheckedBeforeBody(caller)) = checked {
+            read_token(state, caller).await?;
+        }
         let text: &[u8] = if bytes.is_empty() { b"{}" } else { &bytes };
         Ok(Self(read_object(text)?))
     }

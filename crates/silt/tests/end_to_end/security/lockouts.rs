@@ -77,7 +77,7 @@ async fn requests_whose_bodies_never_come_stop_only_their_own_token() {
 }
 
 #[tokio::test]
-async fn a_revoked_token_keeps_no_connection() {
+async fn a_revoked_token_keeps_no_connection_and_finishes_no_request() {
     let cluster = Cluster::start_embedded().await;
     cluster.silt("tenant create shop").await;
     let token = cluster.json("token create --tenant shop").await;
@@ -86,8 +86,21 @@ async fn a_revoked_token_keeps_no_connection() {
         format!("GET /v1/tenants/shop HTTP/1.1\r\nAuthorization: Bearer {secret}\r\n\r\n");
     let mut stream = api_connection(&cluster.api_url().await, &request).await;
     stream.read_u8().await.unwrap();
+    let head = format!(
+        "PATCH /v1/tenants/shop/branches/main HTTP/1.1\r\nAuthorization: Bearer {secret}\r\n\
+         Content-Length: 2\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n"
+    );
+    let mut held = api_connection(&cluster.api_url().await, &head).await;
+    // The controller asks for the body once it has admitted the token.
+    assert_eq!(held.read_u8().await.unwrap(), b'H');
 
     cluster.silt(&format!("token revoke {id}")).await;
+    // On a starved machine the controller has stopped waiting for it, and refused that.
+    let _closed = held.write_all(b"{}").await;
+    let mut reply = Vec::new();
+    let _reset = held.read_to_end(&mut reply).await;
+    let reply = String::from_utf8_lossy(&reply);
+    assert!(reply.contains("was revoked") || reply.contains("took too long"), "{reply}");
     stream.write_all(request.repeat(2).as_bytes()).await.unwrap();
     let mut replies = Vec::new();
     let _reset = stream.read_to_end(&mut replies).await;
