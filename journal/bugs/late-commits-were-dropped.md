@@ -9,6 +9,8 @@
 | The rescue had joined a deposed writer's longer tail | Only LSNs were compared | The write-off records the tail's term, and a later author's WAL is not that tail | `a_joined_tail_covers_no_commit_of_a_later_writer` |
 | The survivor had none of a fork's WAL | The branch went on from the parent, so the rescued timeline had no pin, and was reclaimed | Its successor pins it until the latecomers are fenced or removed, or the branch is gone | `so_do_those_of_a_fork_whose_wal_the_survivor_never_had` |
 
+At first every branch without a parent counted too. A tester of the fix showed that a fork's own `late-` branch then passed for `main`, and lent it its superuser.
+
 **Left.** A branch that was reset does not descend from the rescued timeline. To accept any descendant would bring a purged branch's commits back.
 In the last case, a successor that ends unwritten is reclaimed, and nothing leads to its own successor. Commits that were already dropped stay so.
 

@@ -25,8 +25,7 @@ impl History {
         let deleted = self.rows.scan(DeletedBranch::starting(tenant, "")).map_ok(|it| it.branch);
         // Again at the end, for one that is undeleted meanwhile.
         let all = named().chain(deleted).chain(named());
-        let is_old_enough = |it: &Branch| it.parent.is_none() || it.forked_at <= rescued.start;
-        let mut candidates = all.try_filter(|it| ready(is_old_enough(it)));
+        let mut candidates = all.try_filter(|it| ready(it.forked_at <= rescued.start));
         while let Some(branch) = candidates.try_next().await? {
             let key = Timeline::at(TimelineRef { tenant, id: branch.timeline });
             let Some(timeline) = self.rows.get(&key).await? else {
