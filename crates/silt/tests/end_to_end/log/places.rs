@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use silt_testkit::{Cluster, run, until};
 use tokio::process::Command;
 
-use super::reboots::{commit_in_time, start_patient};
+use super::reboots::{start_and_commit, start_patient};
 
 const NODE: &str = "acceptor-1";
 
@@ -55,8 +55,7 @@ async fn a_volume_that_moves_back_in_order_beside_a_dead_acceptor_needs_no_opera
             1 => move_away(&cluster),
             _ => bring_back(&cluster, "elsewhere"),
         }
-        cluster.start_node(NODE).await;
-        commit_in_time(&session).await;
+        start_and_commit(&cluster, &[NODE], &session).await;
         until("the ticket is spent", async || tickets_shown() == step).await;
     }
     cluster.silt("compute stop shop/main").await;

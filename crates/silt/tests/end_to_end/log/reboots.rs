@@ -10,9 +10,12 @@ pub(super) async fn start_patient() -> Cluster {
     Cluster::builder().embedded().setting("SILT_QUORUM_PATIENCE", "2m").start().await
 }
 
-/// The commit itself has only the default patience, from when a majority runs again.
-pub(super) async fn commit_in_time(session: &Session) {
-    let commit = session.execute("insert into steps values (1)");
+/// The start of the acceptors that make a majority, and a commit, get only the default patience.
+pub(super) async fn start_and_commit(cluster: &Cluster, nodes: &[&str], session: &Session) {
+    let commit = async {
+        futures::future::join_all(nodes.iter().map(|node| cluster.start_node(node))).await;
+        session.execute("insert into steps values (1)").await;
+    };
     tokio::time::timeout(Duration::from_secs(10), commit).await.expect("a majority is back");
 }
 
@@ -67,8 +70,7 @@ async fn acceptors_that_stopped_in_order_take_commits_before_any_controller_is_b
         cluster.shut_down(node).await;
     }
     cluster.kill_node("controller-1").await;
-    futures::future::join_all(acceptors.map(|node| cluster.start_node(node))).await;
-    commit_in_time(&session).await;
+    start_and_commit(&cluster, &acceptors, &session).await;
     // It needs the acceptors as witnesses, while they still hold their tickets.
     cluster.start_node("controller-1").await;
     cluster.silt("branch create shop/fork --from main").await;
@@ -83,8 +85,7 @@ async fn a_restart_beside_a_dead_acceptor_needs_no_controller() {
     cluster.kill_node("acceptor-3").await;
     cluster.silt("node stop acceptor-1").await;
     cluster.kill_node("controller-1").await;
-    cluster.start_node("acceptor-1").await;
-    commit_in_time(&session).await;
+    start_and_commit(&cluster, &["acceptor-1"], &session).await;
     assert_eq!(session.number("select count(*) from steps").await, 1);
 }
 
@@ -146,8 +147,7 @@ async fn a_stop_during_a_start_needs_no_operator() {
         }
         cluster.try_silt("node stop acceptor-1").await;
         start.wait().await.unwrap();
-        cluster.start_node("acceptor-1").await;
-        commit_in_time(&session).await;
+        start_and_commit(&cluster, &["acceptor-1"], &session).await;
         until("the ticket is spent", async || !opened.exists()).await;
     }
     cluster.resume_node("acceptor-3");
