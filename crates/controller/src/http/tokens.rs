@@ -74,8 +74,9 @@ async fn prepare_source(controller: &Shared, path: BranchPath<'_>, by: Caller) -
     if controller.version.read().await? >= ClusterVersion::CHECKED_HISTORY {
         let start = Occasion::Start(RequestId::without_key(by));
         let (writer, _) = controller.waker.wake(path, start).await?;
-        // A rewrite would hold up production's queries.
-        let removed = controller.computes.remove_remnants(&writer, !before.is_production()).await;
+        // A rewrite would hold up production's queries. A forked `main` may be a masked copy.
+        let rewrites = before.is_fork() && !before.safeguards.is_protected;
+        let removed = controller.computes.remove_remnants(&writer, rewrites).await;
         removed.map_err(|error| {
             Error::unavailable(format_args!("cannot remove old values from {path}: {error}"))
         })?;
