@@ -19,9 +19,9 @@ An heir for every superuser would take from their functions what only `app` may 
 **Test.** `a_second_superusers_function_runs_under_its_name`.
 
 **A fault of this fix.** A model's outside test of it found that the heir also could not create schemas or manage roles, and that an unrelated default was enough to make one.
-A `current_user` elsewhere now counts only for a function that could reach it: one whose text writes rows, names a function, view or domain, or executes anything
-but a literal change of the schema. So a function that only adds partitions passes to `app` again. An heir also gets `CREATE` and `TEMPORARY` on its database.
-`a_second_superusers_function_can_still_change_the_schema` shows both.
+An heir now gets `CREATE` and `TEMPORARY` on its database, as `a_second_superusers_function_can_make_schemas_and_temporary_tables` shows.
 
-An heir still cannot alter `app`'s tables, nor manage the source's roles from 16 on: it would have to join `app` or `silt_role_admin`, which are its members.
-A function that asks for its name only through a user's operator or cast goes unnoticed.
+**Tried and undone.** A `current_user` elsewhere counted only for a function whose text seemed able to reach it, so that one which only adds partitions passed to `app` again.
+Another such test got `app` for the name through the keyword `user`, `REFRESH MATERIALIZED VIEW` and an executed `CREATE TABLE … AS`. A wrong answer is worse than an error.
+
+So an unrelated default still makes an heir. That cannot alter `app`'s tables, nor manage the source's roles from 16 on: it would have to join `app` or `silt_role_admin`, which are its members.

@@ -260,18 +260,15 @@ async fn a_second_superusers_function_runs_under_its_name() {
 }
 
 #[tokio::test]
-async fn a_second_superusers_function_can_still_change_the_schema() {
-    let schema = "CREATE ROLE app; CREATE ROLE dba SUPERUSER; CREATE ROLE ops SUPERUSER;
+async fn a_second_superusers_function_can_make_schemas_and_temporary_tables() {
+    let schema = "CREATE ROLE app; CREATE ROLE dba SUPERUSER;
         ALTER DATABASE postgres OWNER TO app; REVOKE TEMPORARY ON DATABASE postgres FROM PUBLIC;
-        SET ROLE app; CREATE TABLE days (n int) PARTITION BY LIST (n);
-        CREATE TABLE stamps (who name DEFAULT current_user);
-        SET ROLE ops; CREATE FUNCTION add_day(n int) RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$
-            BEGIN EXECUTE format('CREATE TABLE day%s PARTITION OF days FOR VALUES IN (%1$s)', n); END $$;
+        SET ROLE app; CREATE TABLE stamps (who name DEFAULT current_user);
         SET ROLE dba; CREATE FUNCTION stamp() RETURNS name SECURITY DEFINER LANGUAGE sql
             AS 'INSERT INTO stamps DEFAULT VALUES RETURNING who';
         CREATE FUNCTION make() RETURNS void SECURITY DEFINER LANGUAGE sql
             AS 'CREATE SCHEMA made; CREATE TEMPORARY TABLE scratch ()'";
-    let answers = [("SELECT stamp()", "dba"), ("SELECT add_day(1)", ""), ("SELECT make()", "")];
+    let answers = [("SELECT stamp()", "dba"), ("SELECT make()", "")];
     assert_answers_of_app("postgres", schema, &answers).await;
 }
 
