@@ -4,7 +4,6 @@ mod alphabet;
 mod draft;
 mod exposure;
 mod hash;
-mod hidden_keys;
 mod quotes;
 mod rules;
 mod schema;
@@ -69,8 +68,7 @@ impl Masking {
         snapshot: &Snapshot,
         sessions: NonZeroUsize,
     ) -> Result<Self> {
-        let mut schema = Schema::of(snapshot).await?;
-        schema.demand_hashes(rules);
+        let schema = Schema::of(snapshot).await?;
         let (tables, unclassified, sequence_steps) = Default::default();
         let forgotten_key = MaskingKey::random();
         let mut masking =
@@ -225,6 +223,7 @@ fn treat(column: &Column, rule: &Rule) -> Result<Treatment, String> {
         Rule::Hash => {
             hash.ok_or(format!("is {type_name}; only text, integers, uuid and bytea can be hashed"))
         }
+        Rule::Hide if column.has_equal_nulls && hash.is_some() => treat(column, &Rule::Hash),
         Rule::Hide if !column.is_required => Ok(Treatment::Null),
         Rule::Hide if column.is_unique => hash.ok_or(format!(
             "cannot be hidden: it is a unique {type_name}, and never NULL; keep it, or leave the \

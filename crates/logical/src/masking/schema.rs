@@ -25,7 +25,7 @@ pub struct Column {
     pub is_required: bool,
     /// It is part of a unique index or an exclusion constraint.
     pub is_unique: bool,
-    /// It is the only key of an index with `NULLS NOT DISTINCT`.
+    /// It is the only key of an index of all rows with `NULLS NOT DISTINCT`.
     pub has_equal_nulls: bool,
     /// A check or the partitions' bounds list its values.
     pub is_listed: bool,

@@ -15,7 +15,7 @@ attributes AS (
                 AND strpos(pg_get_constraintdef(oid), format(' OR (%I IS NULL)', attname)) = 0) AS is_required,
         EXISTS (
             SELECT FROM pg_index i WHERE indrelid = attrelid AND (indnkeyatts, indkey[0]) = (1, attnum)
-                AND (to_jsonb(i)->>'indnullsnotdistinct')::bool) AS has_equal_nulls,
+                AND indpred IS NULL AND (to_jsonb(i)->>'indnullsnotdistinct')::bool) AS has_equal_nulls,
         EXISTS (
             SELECT FROM pg_index WHERE indrelid = attrelid AND (indisunique OR indisexclusion)
                 AND (attnum = ANY (indkey[:indnkeyatts - 1]) OR indexprs IS NOT NULL AND EXISTS (

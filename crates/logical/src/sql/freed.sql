@@ -41,8 +41,21 @@ WHERE c.relrowsecurity AND NOT (owner.rolsuper OR owner.rolbypassrls)
     AND v.relkind <> 'm' AND NOT EXISTS (
         SELECT FROM pg_options_to_table(v.reloptions)
         WHERE ev_type = '1' AND CASE option_name WHEN 'security_invoker' THEN option_value::bool END)
-    AND EXISTS (
+    AND (pg_has_role(owner.oid, exempt.oid, 'usage') AND exempt.oid IN (
+        SELECT relowner FROM pg_class WHERE relhasrules AND oid >= 16384
+        UNION SELECT proowner FROM pg_proc WHERE prosecdef)
+    OR EXISTS (
         SELECT FROM pg_class its JOIN pg_rewrite rule ON rule.ev_class = its.oid
         JOIN pg_depend d ON (d.classid, d.objid, d.refclassid, d.refobjid) = (rule.tableoid, rule.oid, c.tableoid, c.oid)
-        WHERE its.relowner = exempt.oid AND its.relkind <> 'm')
+        WHERE its.relowner = exempt.oid AND its.relkind <> 'm'))
+UNION
+-- The reverse: `app` gets no such policy, so these views would lack rows for every reader.
+SELECT format('the rows of %s in %s', c.oid::regclass, v.oid::regclass),
+    'forced row security would apply to its owner, app', true
+FROM pg_class v JOIN pg_roles r ON r.oid = v.relowner JOIN pg_rewrite w ON ev_class = v.oid
+JOIN pg_depend ON (classid, objid) = (w.tableoid, w.oid) JOIN pg_class c ON (c.tableoid, c.oid) = (refclassid, refobjid)
+WHERE v.relkind = 'v' AND rolname IN ('app', 'admin') AND (rolsuper OR rolbypassrls)
+    AND c.relrowsecurity AND c.relforcerowsecurity AND NOT EXISTS (
+        SELECT FROM pg_options_to_table(v.reloptions)
+        WHERE CASE option_name WHEN 'security_invoker' THEN option_value::bool END)
 ORDER BY what

@@ -24,7 +24,12 @@ async fn a_superusers_exemption_reaches_its_functions_and_no_view_of_an_ordinary
     assert_eq!(copy.rows("set role web; select who, tally() from mine").await, ["web|2"]);
     assert_eq!(copy.rows("table teams").await, ["web"]);
 
-    source.superuser.execute("create view every as table notes").await;
+    let views = "create view every as table notes;
+        create role api in role postgres; create view apis as table teams; alter view apis owner to api;
+        create role app bypassrls; create view apps as table teams; alter view apps owner to app";
+    source.superuser.execute(views).await;
     let refusal = cluster.try_silt(&source.import("--refresh --unmasked")).await.failure();
     assert!(refusal.contains("in public.mine: its owner would inherit"), "{refusal}");
+    assert!(refusal.contains("in public.apis: its owner would inherit"), "{refusal}");
+    assert!(refusal.contains("in public.apps: forced row security would apply"), "{refusal}");
 }

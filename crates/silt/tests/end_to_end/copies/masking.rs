@@ -154,11 +154,16 @@ async fn hiding_gives_what_the_constraints_allow() {
         create table t (code text primary key, name text unique nulls not distinct,
             spans span_multirange not null, facts jsonb check (facts is null or facts->>'a' is not null));
         insert into t values ('hunter', 'one', '{[1,2]}', '{"a": 1}'), ('other', 'two', '{}', null);
+        alter table t add email text default 'hunter'; update t set email = code;
+        create unique index on t (email) nulls not distinct where email is not null;
         create table u (code text not null references t); insert into u values ('hunter')"#;
     let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
     let rules = "[public.t]\ncode = 'hide'\n[public.u]\ncode = 'hide'";
-    import(&cluster, &source, rules, "").await.success();
+    // A hash at both ends would keep the join, and so tell what was hidden.
+    let refusal = import(&cluster, &source, rules, "").await.failure();
+    assert!(refusal.contains("public.u.code refers to public.t.code"), "{refusal}");
+    import(&cluster, &source, "[public.t]\ncode = 'hide'", "").await.success();
     let row =
-        "select code = 'hunter', name = 'one', spans, facts is null from t join u using (code)";
-    assert_eq!(cluster.connect("shop/main").await.value(row).await, "f|f|{}|t");
+        "select distinct code = 'hunter', name = 'one', spans, facts is null, email is null from t";
+    assert_eq!(cluster.connect("shop/main").await.value(row).await, "f|f|{}|t|t");
 }
