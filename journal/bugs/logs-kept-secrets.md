@@ -25,3 +25,6 @@ Postgres cuts that excerpt to 50 bytes, which can drop the key, and with a bound
 statement and the stack. A saved log is rewritten when it is next read.
 
 **Tests.** `a_password_is_withheld_however_it_is_written` and `an_error_in_json_quotes_none_of_it`.
+
+**Left open.** Another such test found three forms that the log keeps: `password text COLLATE "C" := '…'`, `'{"password" "…"}'::json`, and the context
+`SQL expression "'…' || 1/0"` of a password's initializer that fails. They match no pattern. No fix was tried.

@@ -12,6 +12,7 @@ A page server must confirm that no commit lies between, and the acceptors' dates
 **Rejected.** A horizon that stops at a commit would never free what an idle branch vacuumed or rolled back. Waking an old URL at a later LSN would change what the URL of an LSN shows.
 
 **Cost.** Such a URL shows what was done outside transactions between the commit and the upload, such as a `nextval` that was rolled back, and a fork of the time does not until the commit has left the window.
+Another such test saw a sequence's `last_value` of 33 against 1, and no row that differed. That stays open.
 Fetching it takes up to two more reads of the catalog for each timeline back to the commit, and on an idle branch a second look at the dates.
 
 **Test.** `the_present_time_works_after_the_last_commit_has_left_the_window`.
