@@ -25,3 +25,14 @@ That is enough to explain the rise, but no fix was timed by itself. The other fi
 | `9219444` | 292 / 1,033; 307 / 1,058; 391 / 1,510, in a turn whose machine was starved |
 
 No run failed. The goal for a primary's commit p99, with runs over without, was missed in all three turns, and met by 0.2.
+
+## With the fixes of cluster version 6
+
+| Commit | Excess, median / p99 in ms |
+|---|---|
+| `59b2372` | 131 / 1,259; not kept / 974 |
+| `caf2f63e` | 294 / 1,060; 300 / 872 |
+
+The third turns' figures were cut from the output. Two later comparisons, with `7caccce3` and `2504eea7`, lost their medians and p99s to wrong filters
+on that output, so the fixes since `caf2f63e` are unmeasured. In the last, the benchmark succeeded in all three turns of `2504eea7`, and in two of 0.2's.
+The last run that each turn listed had an excess of 404, 396 and 385 ms with 103 to 110 quorum rounds, against 185, 249 and 191 ms with none.
