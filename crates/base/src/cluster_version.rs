@@ -31,8 +31,11 @@ impl ClusterVersion {
     /// More is stored of how moves, stops and deletions ended, so that a later fault does not hide it.
     pub const RECORDED_ENDINGS: Self = Self(6);
 
+    /// An import's superuser is `silt_admin`, and a fork keeps the unlogged rows that its parent has not changed.
+    pub const FAITHFUL_COPIES: Self = Self(7);
+
     /// The versions at which this program can be a node.
-    pub const SUPPORTED: RangeInclusive<Self> = Self::DRAINING..=Self::RECORDED_ENDINGS;
+    pub const SUPPORTED: RangeInclusive<Self> = Self::DRAINING..=Self::FAITHFUL_COPIES;
 
     /// Fails with `Conflict` unless a program that supports `range` can join a cluster at `self`.
     pub fn check_within(self, range: &RangeInclusive<Self>) -> Result<()> {
