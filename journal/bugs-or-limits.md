@@ -3,7 +3,7 @@
 **The problem.** A model that had written none of the manual compared it with all that the goals and the documents of 0.2 promised. Many exceptions had been
 written down after a failing run, so that a bug read as a limit, and some pages contradicted others.
 
-**The rule.** The strongest wording is the promise. Where Silt falls short of it, that is a [known issue](../README.md#known-issues). [Limits](../docs/limits.md)
+**The rule.** The strongest wording is the promise. Where Silt falls short of it, that is a [known issue](../docs/known-issues.md). [Limits](../docs/limits.md)
 has only what is not built, and what is itself promised. To keep a bug in both was the earlier way: fixes then left the second copy behind, and it became false.
 
 ## Passwords of roles, and URLs of revoked tokens

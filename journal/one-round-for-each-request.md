@@ -38,7 +38,7 @@ Only the second is both faster and right. What it gains by itself, in waits one 
 - *`ParseComplete` is data*, since it shows that a table exists. It passes only if all SQL in the request was transaction control.
 - *The library counts its own waits.* The host cannot know whether a reply needed its round, and a message to say so would cost a wake-up.
 
-**Cost.** [One running statement can finish](../docs/fault-model.md#a-statement-that-is-running-at-a-takeover) on a deposed compute. A statement that commits by itself
+**Cost.** [One running statement can finish](../docs/guarantees.md#a-statement-that-is-running-at-a-takeover) on a deposed compute. A statement that commits by itself
 asks for a round that it turns out not to need. One whose triggers run queries, as foreign keys do, asks twice, and waits for the second as it did before. Acceptors still answer
 these rounds behind their committer's flushes.
 

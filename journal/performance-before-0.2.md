@@ -11,7 +11,7 @@ SILT_PAGE_CACHE=4GiB scripts/bench-cluster.sh … bench pr-run --fleet --quiet 3
 
 That is 2,000 tenants of 10 MB to 10 GB and 1,000 runs, on 14 machines with 56 cores in all, with TLS and etcd, and S3 20 ms away. Traffic ran through tunnels.
 **Each column is one turn, on other machines and with another seed, so compare their counts and not their times.**
-[The reports](../docs/results/full-fleet.jsonl) have the rest, and [the journal](the-fleet-on-separate-machines.md) traces the slowest runs.
+[The reports](curves/results/full-fleet.jsonl) have the rest, and [the journal](the-fleet-on-separate-machines.md) traces the slowest runs.
 
 | | `731f91e` | `a8ef505` | Goal |
 |---|---|---|---|
@@ -46,7 +46,7 @@ SILT_PAGE_CACHE=75MB SILT_MEMORY_CACHE=128MiB scripts/far.sh bench pr-run \
   --fleet --tenants 100 --size 750MB --runs 150 --quiet 3s --counted-runs 0 --seed 915577664
 ```
 
-*Far* means [14 hosts](../docs/performance.md#setups) on one machine with 32 AMD EPYC cores and 128 GiB. A round trip measured 2.3 to 2.7 ms, and 21 ms to S3.
+*Far* means [14 hosts](performance-up-to-0.3.md#setups) on one machine with 32 AMD EPYC cores and 128 GiB. A round trip measured 2.3 to 2.7 ms, and 21 ms to S3.
 The largest tenant is ten times a host's cache. The two commits took three turns each, alternately; the old one had `--ordinary-branches`, and its first turn was kept waiting for processors.
 **The headline has 133 runs, so its p99 is the second worst; a small class's is its worst.**
 
@@ -77,7 +77,7 @@ Imports have not been timed in a release build. [Capacity](../docs/capacity.md) 
 
 ## Short turns just before the release
 
-These are of `9495da4`, built with `-DMI_ENABLE_LARGE_PAGES=0`, on such a machine. Each benchmark had one turn, as had the points of [the plots](../docs/performance.md#with-load-size-and-distance).
+These are of `9495da4`, built with `-DMI_ENABLE_LARGE_PAGES=0`, on such a machine. Each benchmark had one turn, as had the points of [the plots](performance-up-to-0.3.md#with-load-size-and-distance).
 The machine waited 40 s for processors during the three points by load, and 14 s during the far `commit`. The point at 5.9 ms ended with status 1, for the primary's rate.
 `cold` was cut off in its third round when time ran out, and `start`, `hot-page`, `pages`, `ingest` and `failover` were not run.
 

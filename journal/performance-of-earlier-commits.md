@@ -4,7 +4,7 @@ These figures are of release 0.1, of `d6c68df` and of the correctness review (`1
 [Performance](../docs/performance.md) has the current ones, and the commands.
 
 **In the customer's shape, `d6c68df` misses the main goal about fifteenfold.** The p99 of a pull-request run's
-[excess](../docs/targets.md#the-main-job) should be 250 ms. With [a fleet on separate machines](#a-fleet-on-separate-machines)
+[excess](../docs/performance.md#the-main-job) should be 250 ms. With [a fleet on separate machines](#a-fleet-on-separate-machines)
 it is 3.4 to 4.6 s, as it was in release 0.1; only the median has improved. [On one machine](#against-release-01-on-one-machine)
 it has fallen about tenfold for a tenant of 4 GB, to 300 to 500 ms, and about by half for small tenants.
 
@@ -182,7 +182,7 @@ On one machine with 8 cores, in one turn of 200 runs each ([`large-tenants.jsonl
 
 ## Every target
 
-These goals are release 0.1's. [Some are stricter now](../docs/targets.md).
+These goals are release 0.1's. [Some are stricter now](../docs/performance.md#what-silt-is-built-for).
 
 | Speed | Goal | Measured | Verdict |
 |---|---|---|---|

@@ -124,7 +124,7 @@ It also hangs disks and drops unsynced writes.
 
 | Commit | Check | Faults | Operations | Result |
 |---|---|---|---|---|
-| `e84e156` | the second check, in four of its eight layouts | 175 | 102,974 | **2 failed**: a branch [waited for `silt node vouch`](../README.md#known-issues), and the check took a clean stop for a crash |
+| `e84e156` | the second check, in four of its eight layouts | 175 | 102,974 | **2 failed**: a branch [waited for `silt node vouch`](../docs/known-issues.md), and the check took a clean stop for a crash |
 | `e84e156` | `make promises`, ten minutes, with up to 320 runnable processes | 69 | 48,621 | **failed**: no page was read within 1.5 s during one loss of the majority |
 | `e84e156` | `make fuzz`, ten minutes | | 12,634 steps | passed |
 | `e6f5807` | `make fuzz`, an hour | | 31 rounds | **2 failed**, through [a fault](../journal/bugs/init-fork-that-nobody-logged.md) that is now mended |

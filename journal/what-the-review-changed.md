@@ -30,7 +30,7 @@ and [so does every answer](bugs/frozen-host-keeps-its-lease.md), also to a read.
   small file in `/dev/shm`. The first start of this version has no such file, so upgrade with all acceptors up.
 - **An acceptor's machine that was resumed from a snapshot of its memory could lose commits.** Acceptors now compare uptimes, and
   treat that like a restart of the machine. So they do a pause of a whole machine of over a second, which looks the same.
-  [Some snapshots](../README.md#known-issues) still go unnoticed; fewer if acceptors may read `/dev/vmclock0` or `/dev/kmsg`.
+  [Some snapshots](../docs/known-issues.md) still go unnoticed; fewer if acceptors may read `/dev/vmclock0` or `/dev/kmsg`.
   An acceptor whose replies travel 2 s longer than another's no longer counts.
 - A running acceptor now asks the catalog and its peers twice a second whether its disk has gone back, and does so before it writes or counts again
   after a stop of over 5 s. That exposes more resumed machines. With no controller, it counts 2 s later after such a stop.
@@ -472,7 +472,7 @@ None of these lost data or gave a wrong answer.
   (`--fleet`). It reports requests, pages and processor time, and with `--floor` the same runs on
   freshly started stock servers. `scripts/bench-cluster.sh` runs it on separate machines.
 - `cold` also measures a fork whose host has the pages, and `commit` selects alone and connecting.
-  Several goals are stricter: see [the targets](../docs/targets.md).
+  Several goals are stricter: see [the targets](../docs/performance.md#what-silt-is-built-for).
 
 ## Half-broken machines
 

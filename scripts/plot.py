@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/images/excess-by-CURVE.svg from docs/results/CURVE.jsonl.
+"""Draws journal/curves/images/excess-by-CURVE.svg from journal/curves/results/CURVE.jsonl.
 
 Each line of that file is one report of `pr-run`, as far.sh or measure.sh prints it, and becomes one point.
 """
@@ -13,7 +13,7 @@ from typing import Any
 
 Measurement = dict[str, Any]
 
-DOCS = Path(__file__).resolve().parent.parent / "docs"
+CURVES_FOLDER = Path(__file__).resolve().parent.parent / "journal/curves"
 WIDTH, HEIGHT = 400, 250
 LEFT, RIGHT, TOP, BOTTOM = 55, 385, 55, 205
 COLOURS = {"p99": "#c2410c", "p50": "#1d4ed8"}
@@ -95,10 +95,10 @@ def main() -> None:
     parser.add_argument("curves", nargs="+", choices=CURVES)
     for curve in parser.parse_args().curves:
         x_title, label = CURVES[curve]
-        points = [json.loads(line) for line in (DOCS / "results" / f"{curve}.jsonl").read_text().splitlines()]
+        points = [json.loads(line) for line in (CURVES_FOLDER / "results" / f"{curve}.jsonl").read_text().splitlines()]
         series = {name: [figure(f"excess_{name}_ms", point) for point in points] for name in COLOURS}
         image = draw(x_title, [label(point) for point in points], series)
-        (DOCS / "images" / f"excess-by-{curve}.svg").write_text(image, encoding="utf-8")
+        (CURVES_FOLDER / "images" / f"excess-by-{curve}.svg").write_text(image, encoding="utf-8")
 
 
 if __name__ == "__main__":

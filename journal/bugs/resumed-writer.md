@@ -41,7 +41,7 @@ It costs one look-up in a map for each reply. A host whose machine is paused, wi
 
 ## What is left
 
-The [fault model](../../docs/fault-model.md#the-operators-duty) still forbids resuming a machine.
+The [fault model](../../docs/guarantees.md#the-operators-duty) still forbids resuming a machine.
 
 | Unnoticed | Expected to fail |
 |---|---|

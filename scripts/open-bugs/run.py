@@ -21,9 +21,12 @@ TIMEOUT = ["timeout", "--kill-after", "1m", "15m"]
 # In the description of a script that needs the whole machine.
 ALONE = "It runs alone."
 
-SCRIPT_LINK = re.compile(r"\]\((scripts/open-bugs/\w+\.py)\)")
-TEST_LINK = re.compile(r'\]\((crates/\S+\.rs) "(\w+)"\)')
-NEITHER = ("no test yet)", "not reproduced)")
+KNOWN_ISSUES = ROOT / "docs/known-issues.md"
+PAGES = [KNOWN_ISSUES, ROOT / "docs/limits.md", ROOT / "docs/old-releases.md", ROOT / "SECURITY.md"]
+SCRIPT_LINK = re.compile(r"\]\((?:\.\./)?(scripts/open-bugs/\w+\.py)\)")
+TEST_LINK = re.compile(r'\]\((?:\.\./)?(crates/\S+\.rs) "(\w+)"\)')
+EVIDENCE = re.compile(f"{SCRIPT_LINK.pattern}|{TEST_LINK.pattern}|no test yet|not reproduced")
+ISSUE_ROW = re.compile(r"^\| (?!What must happen first).*", re.MULTILINE)
 
 
 def is_expected_to_fail(file: Path, test: str) -> bool:
@@ -32,17 +35,17 @@ def is_expected_to_fail(file: Path, test: str) -> bool:
 
 
 def mismatches() -> list[str]:
-    """Where the README's known issues disagree with the scripts and the tests."""
-    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    linked = {ROOT / path for path in SCRIPT_LINK.findall(section)}
+    """Where the manual disagrees with the scripts and the tests."""
+    text = "\n".join(page.read_text() for page in PAGES)
+    linked = {ROOT / path for path in SCRIPT_LINK.findall(text)}
     found = [f"no known issue links to {path.name}" for path in SCRIPTS if path not in linked]
     found += [f"there is no script {path.name}" for path in sorted(linked.difference(SCRIPTS))]
-    for file, test in TEST_LINK.findall(section):
+    for file, test in TEST_LINK.findall(text):
         if not is_expected_to_fail(ROOT / file, test):
             found.append(f"{file} has no test {test} that is expected to fail")
-    for line in section.splitlines():
-        if line.startswith("- ") and not (SCRIPT_LINK.search(line) or TEST_LINK.search(line) or line.endswith(NEITHER)):
-            found.append(f"this has neither a test nor a script, and does not say so: {line}")
+    for row in ISSUE_ROW.findall(KNOWN_ISSUES.read_text()):
+        if not EVIDENCE.search(row):
+            found.append(f"this has neither a test nor a script, and does not say so: {row}")
     return found
 
 
@@ -64,10 +67,10 @@ def main() -> None:
     parser.add_argument("only", nargs="*", help="parts of the scripts' names; the default is all")
     parser.add_argument("--jobs", type=int, default=3, help="how many run side by side")
     parser.add_argument("--control", action="store_true", help="leave out each trigger, and expect a pass")
-    parser.add_argument("--check", action="store_true", help="only compare the README with the scripts and tests")
+    parser.add_argument("--check", action="store_true", help="only compare the manual with the scripts and tests")
     options = parser.parse_args()
     if options.check:
-        sys.exit("\n".join(f"README.md: {it}" for it in mismatches()) or None)
+        sys.exit("\n".join(mismatches()) or None)
 
     chosen = [path for path in SCRIPTS if any(part in path.name for part in options.only or [""])]
     if not chosen:

@@ -12,7 +12,7 @@ use self::meter::{Meter, Row};
 use self::psql::Psql;
 
 /// Round trips one after another. Lower a number when you save one. Raising one needs a reason in
-/// `docs/fault-model.md`.
+/// `docs/guarantees.md`.
 ///
 /// `quorum` is a majority of acceptors, `catalog` etcd, `objects` S3, and `node` one other node.
 /// `host` counts the requests that Postgres makes on its channels, each of which wakes the compute
