@@ -18,6 +18,8 @@ cd "$work"
 
 release=$("$program" --version)
 version=$(cut -d' ' -f2 <<<"$release")
+# Debian puts 0.4.0~dev before 0.4.0, and would put 0.4.0-dev after it.
+debian_version=${version/-/\~}
 architecture=$(dpkg --print-architecture)
 
 # Laid out as in the checkout, so that the manual's commands find deploy/.
@@ -49,7 +51,7 @@ libraries=$(dpkg-shlibdeps -O $root/usr/bin/silt)
 # There are no maintainer scripts: only `silt upgrade wait` knows when a node may restart.
 cat >$root/DEBIAN/control <<CONTROL
 Package: silt
-Version: $version
+Version: $debian_version
 Architecture: $architecture
 Maintainer: The Silt authors
 Section: database
@@ -63,7 +65,7 @@ Description: storage that lets unmodified Postgres run stateless
  .
  This is $release.
 CONTROL
-package=silt_${version}_$architecture.deb
+package=silt_${debian_version}_$architecture.deb
 dpkg-deb --root-owner-group --build $root "$package" >/dev/null
 
 # deploy/Containerfile takes whichever package it finds.

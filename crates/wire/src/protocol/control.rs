@@ -30,7 +30,7 @@ pub struct Heartbeat {
     pub zone: Option<String>,
     /// Differs for each run of the process.
     pub boot: BootId,
-    /// That of the node's program, such as `0.2.0`.
+    /// That of the node's program, such as `0.4.0`. It is only for people: release 0.3 says `0.2.0`.
     pub release: String,
     /// The versions of a cluster in which the node can run.
     pub cluster_versions: RangeInclusive<ClusterVersion>,
