@@ -13,12 +13,13 @@ use crate::audit_log::AuditLog;
 use crate::background::{
     Cleaner, GcSchedule, Healer, Inspector, Reclaimer, Rescuer, StorageLimits, Uploader, Worker,
 };
-use crate::bootstrap::{Bootstrap, CatalogRollbackGuard, DeletionGate, Witnesses};
+use crate::bootstrap::Bootstrap;
 use crate::branches::{Announcements, Branches, Logins, Waker};
-use crate::cluster::{AcceptorNames, Clocks, Marks, Memberships, Nodes, Shards, WalSearch};
+use crate::cluster::{Clocks, Marks, Memberships, Nodes, Shards};
 use crate::computes::Computes;
 use crate::history::History;
 use crate::migrations::VersionKeeper;
+use crate::rollback::{AcceptorNames, CatalogRollbackGuard, DeletionGate, WalSearch, Witnesses};
 use crate::rows::Rows;
 use crate::server_logs::ServerLogs;
 use crate::snapshots::SnapshotTaker;

@@ -10,15 +10,18 @@
 //! | `admission` | how many requests may run at once |
 //! | `tenants`, `branches`, `tokens` | what users create, wake and delete |
 //! | `audit_log` | who changed what, and when |
+//! | `server_logs` | the logs of a branch's Postgres |
 //! | `transfers` | imports and exports |
 //! | `computes` | stopping computes, and ending their leases |
 //! | `history` | lineages, heads, positions, pins |
-//! | `upkeep` | uploads, cleanup, reclaiming, healing, scrubs, the queue of tasks |
+//! | `background` | uploads, cleanup, reclaiming, healing, rescues, scrubs, the queue of tasks |
 //! | `cluster` | liveness, placement, shards' owners, logs' members |
 //! | `snapshots` | backups of the catalog, and their restore |
+//! | `rollback` | detecting a catalog that has gone back in time, and recovering from one |
 //! | `bootstrap` | the catalog's tie to object storage, and the empty database |
 //! | `migrations`, `legacy` | the cluster version, and what earlier releases stored |
 //! | `rows` | the catalog's tables |
+//! | `controller`, `options`, `metrics` | how the parts are put together, configured and watched |
 
 // Proving a background task `Send` descends through nested transactions into etcd's client.
 #![recursion_limit = "256"]
@@ -37,6 +40,7 @@ mod legacy;
 mod metrics;
 mod migrations;
 mod options;
+mod rollback;
 mod rows;
 mod server_logs;
 mod service;

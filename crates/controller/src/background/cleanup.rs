@@ -19,10 +19,10 @@ use silt_postgres::tail;
 use silt_wire::protocol::pages::{self, Moment};
 
 use super::GcSchedule;
-use crate::bootstrap::DeletionGate;
 use crate::cluster::Shards;
 use crate::computes::Computes;
 use crate::history::{self, History, window};
+use crate::rollback::DeletionGate;
 use crate::rows::{Milestone, Milestones, Pin, Rows, Timeline, TimelineRef, Uploads, WriteOff};
 
 const PINS_PER_PAGE: usize = 1000;

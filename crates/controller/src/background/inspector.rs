@@ -16,8 +16,9 @@ use silt_objects::{
 use silt_wire::protocol::pages::ScrubReport;
 
 use super::LONG_CALL;
-use crate::cluster::{READ_HEAD_START, Shards, members_object};
+use crate::cluster::{READ_HEAD_START, Shards};
 use crate::history::{History, Point};
+use crate::rollback::members_object;
 use crate::rows::{Row, Rows, Tenant, Timeline};
 
 const SCRUBS_AT_ONCE: usize = 4;

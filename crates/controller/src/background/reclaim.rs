@@ -19,10 +19,10 @@ use silt_objects::{
 };
 
 use super::GcSchedule;
-use crate::bootstrap::DeletionGate;
 use crate::cluster::{Shards, set_owners};
 use crate::computes::Computes;
 use crate::history::{self, History};
+use crate::rollback::DeletionGate;
 use crate::rows::{
     ClockUncertainties, Eras, Owners, PurgedTenant, Row, Rows, Timeline, TimelineRef, Uploads,
     Work, WriteOff,

@@ -4,7 +4,7 @@ use silt_base::{Error, Member, Result};
 use silt_consensus::enrolment::{DiskPast, Traces, belongs};
 use silt_objects::disks;
 
-use super::WalSearch;
+use crate::rollback::WalSearch;
 use crate::rows::{DiskWatermark, Key, LostEdition, MemberIndex, Node};
 
 impl WalSearch {

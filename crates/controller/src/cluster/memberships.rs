@@ -15,9 +15,10 @@ use silt_consensus::reconfiguration::{HandOver, Step, next_step};
 use silt_log_client::{Acceptors, Log, Witnesses};
 
 use super::roster::{Known, Roster};
-use super::{Nodes, WalSearch, placement};
+use super::{Nodes, placement};
 use crate::computes::Computes;
 use crate::metrics::METRICS;
+use crate::rollback::WalSearch;
 use crate::rows::{
     AcceptedDisk, Crowded, MemberIndex, Pin, Row, Rows, Timeline, TimelineRef, Transaction, Work,
     WriteOff,

@@ -3,39 +3,30 @@
 //! [`roster`], `diagnosis`, `reach`, [`placement`], [`hosts`], `balance` and `skew` decide and do no
 //! I/O. The rest act on what they decide.
 
-mod acceptor_names;
 mod balance;
 mod clocks;
 mod diagnosis;
 mod drain;
 mod enrolment;
-mod held_records;
 mod host_names;
 pub mod hosts;
 mod known;
 mod marks;
-pub mod members_object;
 mod memberships;
 mod nodes;
 mod pings;
 pub mod placement;
 mod reach;
-mod records;
 mod relief;
 mod residency;
 pub mod roster;
 mod shards;
 mod skew;
 mod stand_ins;
-mod unwritten;
-mod wal_search;
 
-pub use acceptor_names::AcceptorNames;
 pub use clocks::Clocks;
 pub use marks::Marks;
 pub use memberships::{Memberships, crowding, set_membership, unindex};
 pub use nodes::{Nodes, require_nodes};
 pub use shards::{READ_HEAD_START, Shards, set_owners};
 pub use skew::SETBACK_TOLERANCE;
-pub use unwritten::Verified;
-pub use wal_search::WalSearch;

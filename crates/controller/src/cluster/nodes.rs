@@ -28,7 +28,7 @@ const OLD_HEARTBEATS_WITHIN: Duration = Duration::from_secs(2);
 pub struct Nodes {
     me: NodeName,
     rows: Rows,
-    pub(super) dialer: Dialer,
+    pub dialer: Dialer,
     roster: Mutex<Roster>,
     host_names: Mutex<HostNames>,
     /// Held while rows and roster are brought together, so that an old read undoes no new change.

@@ -30,8 +30,9 @@ use silt_page_client::{PageClient, Servers};
 use silt_wire::protocol::pages::Moment;
 pub use times::window;
 
-use crate::cluster::{Clocks, READ_HEAD_START, Shards, WalSearch};
+use crate::cluster::{Clocks, READ_HEAD_START, Shards};
 use crate::computes::Computes;
+use crate::rollback::WalSearch;
 use crate::rows::{Holder, Pin, Row, Rows, Timeline, TimelineRef, Transaction, Uploads, WriteOff};
 
 /// How long to wait for a majority of acceptors. Longer than settling a log takes.

@@ -15,8 +15,8 @@ use silt_catalog::{Catalog, Entry, batches};
 use silt_objects::{Objects, classify};
 
 use super::{Snapshot, format};
-use crate::bootstrap::{CatalogRollbackGuard, EditionCopies};
 use crate::migrations;
+use crate::rollback::{CatalogRollbackGuard, EditionCopies};
 use crate::rows::{
     Appointment, AuditEntry, CLUSTER_LOG, Cluster, Founder, Key, Restoring, Row, Rows,
     UnvouchedRestore, Version, encode,

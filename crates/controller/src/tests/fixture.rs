@@ -14,8 +14,8 @@ use silt_wire::security::ClusterSecrets;
 use silt_wire::{Node, NodeOptions, Role};
 use tempfile::TempDir;
 
-use crate::bootstrap::CatalogRollbackGuard;
 use crate::branches::BranchPath;
+use crate::rollback::CatalogRollbackGuard;
 use crate::rows::{
     Edition, Image, Key, Lane, RequestId, Row, Rows, Task, Tenant, Timeline, Uploads,
 };

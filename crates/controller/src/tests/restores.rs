@@ -5,7 +5,7 @@ use silt_testkit::until;
 
 use super::faulty_store::FaultyStore;
 use super::*;
-use crate::bootstrap::CatalogRestore;
+use crate::rollback::CatalogRestore;
 use crate::rows::{Cluster, Edition, Image, Key, LostEdition};
 
 async fn on_faulty_store() -> (Fixture, Arc<FaultyStore>) {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use silt_api::{IMPORT_KEPT_FOR, Timestamp};
 use silt_base::{Error, ImageId, Result};
 
-use crate::bootstrap::DeletionGate;
 use crate::history;
+use crate::rollback::DeletionGate;
 use crate::rows::{Held, Row, Rows, Transaction, Transfer, TransferId, Work};
 
 const RENEWED_EVERY: Duration = Duration::from_secs(30);

@@ -18,7 +18,7 @@ use silt_base::{Result, TimelineId};
 use silt_objects::{delete_all, first_members_path};
 use tokio::time::timeout;
 
-use crate::cluster::WalSearch;
+use crate::rollback::WalSearch;
 use crate::rows::{Announcement, Decision, Pin, Row, Timeline};
 
 /// For requests that read the row just before it changed.

@@ -21,13 +21,12 @@ use super::sanitizing::{check_login, is_app_ordinary};
 use super::{BranchPath, Branches, Logins, is_for_a_run};
 use crate::admission::Admitted;
 use crate::cluster::hosts::{self, PlacementHints};
-use crate::cluster::{
-    Memberships, Nodes, Shards, Verified, placement, require_nodes, set_membership,
-};
+use crate::cluster::{Memberships, Nodes, Shards, placement, require_nodes, set_membership};
 use crate::computes::Computes;
 use crate::history::History;
 use crate::metrics::METRICS;
 use crate::migrations::VersionKeeper;
+use crate::rollback::Verified;
 use crate::rows::{
     Announcement, Branch, Compute, Decision, Holder, Receipt, RequestId, Rows, Slot, Tenant,
     Timeline, Transaction, Unconfirmed,

@@ -26,8 +26,8 @@ use silt_objects::{
     Objects, classify, first_members_path, later_members_prefix, make_durable, timeline_prefix,
 };
 
-use super::{AcceptorNames, Nodes, members_object, set_membership};
-use crate::bootstrap::CatalogRollbackGuard;
+use super::{AcceptorNames, CatalogRollbackGuard, members_object};
+use crate::cluster::{Nodes, set_membership};
 use crate::rows::{
     Announcement, BranchRecord, Row, Rows, Timeline, TimelineRef, Uploads, Work, WriteOff,
 };

@@ -13,7 +13,7 @@ use silt_base::{Membership, NodeName, Result};
 use silt_objects::{Objects, classify, delete_all};
 use silt_wire::Role;
 
-use super::Nodes;
+use crate::cluster::Nodes;
 
 const FOLDER: &str = "acceptor-names";
 const INTERVAL: Duration = Duration::from_millis(250);

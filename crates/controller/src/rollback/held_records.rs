@@ -15,8 +15,8 @@ use silt_wire::protocol::log::{self, HeldRecord};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use super::{WalSearch, members_object};
-use crate::bootstrap::{CatalogRestore, set_aside};
+use super::later_branches::set_aside;
+use super::{CatalogRestore, WalSearch, members_object};
 use crate::history;
 use crate::rows::{
     Branch, BranchRecord, DeletionHold, Key, LostEdition, Pin, Row, Timeline, TimelineRef,

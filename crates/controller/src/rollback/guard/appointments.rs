@@ -11,8 +11,8 @@ use tokio::time::Instant;
 
 use super::checks::check_raises;
 use super::{CatalogRollbackGuard, INTERVAL, Seen};
-use crate::bootstrap::Witnesses;
 use crate::metrics::METRICS;
+use crate::rollback::Witnesses;
 use crate::rows::{Appointment, Edition, Key, Raises};
 
 /// How long a dismissal waits for other controllers to give up their leases, and how often it looks.

@@ -17,9 +17,9 @@ use silt_objects::{
 };
 use silt_wire::Role;
 
-use super::{CatalogRestore, deadlines};
+use super::{CatalogRestore, deadlines, members_object};
 use crate::branches::new_branch;
-use crate::cluster::{members_object, set_owners};
+use crate::cluster::set_owners;
 use crate::rows::{
     AuditEntry, Branch, BranchId, BranchRecord, DeletedTenant, DeletionHold, Key, Node, Owner,
     Owners, Pin, Row, Safeguards, Tenant, TenantFacts, Timeline, TimelineRef, Transaction,

@@ -1,16 +1,6 @@
 //! What a cluster makes once: the tie between its catalog and its object storage, and the image of
 //! an empty database.
 
-mod catalog_restore;
-mod deadlines;
-mod deletions;
-mod edition_copies;
-mod later_branches;
-mod rollback_guard;
-mod shared_raises;
-mod twins;
-mod witnesses;
-
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -22,13 +12,8 @@ use silt_wire::Node;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-pub use self::catalog_restore::CatalogRestore;
-pub use self::deletions::DeletionGate;
-pub use self::edition_copies::EditionCopies;
-pub use self::later_branches::set_aside;
-pub use self::rollback_guard::CatalogRollbackGuard;
-pub use self::witnesses::Witnesses;
 use crate::cluster::{Marks, Nodes};
+use crate::rollback::CatalogRollbackGuard;
 use crate::rows::{Cluster, ClusterId, Founder, Image, Key, Restoring, Rows};
 use crate::tenants::write_empty_image;
 use crate::{legacy, migrations};

@@ -28,7 +28,7 @@ impl CatalogRestore {
     /// Generations that the lost catalog gave out are passed over, and an upgrade that it finished stays so.
     ///
     /// Any timeline may have had a first writer or other acceptors since, so each is doubted until
-    /// [`crate::cluster::WalSearch`] has found its WAL.
+    /// [`super::WalSearch`] has found its WAL.
     pub async fn run(&self) -> Result<()> {
         tracing::warn!(edition = self.lost, "going on with an old catalog, as told");
         if let Some(reached) = reached::newest(&self.objects).await? {
