@@ -36,9 +36,18 @@ promises: test-programs ## Check the promises under load and faults; takes LENGT
 	target/debug/silt-promises local target/promises/$$(date +%Y%m%d-%H%M%S) \
 		--length $(or $(LENGTH),2m) $(if $(SEED),--seed $(SEED)) $(FLAGS)
 
-rolling-upgrade: test-programs ## Check the promises through an upgrade node by node, and a rollback; takes SEED=7 and FLAGS
+rolling-upgrade: test-programs $(FROM) ## Check the promises through an upgrade node by node, and a rollback; takes FROM=program, SEED=7 and FLAGS
 	target/debug/silt-promises local target/promises/upgrade-$$(date +%Y%m%d-%H%M%S) \
-		--upgrade-to target/debug/examples/next-release $(if $(SEED),--seed $(SEED)) $(FLAGS)
+		$(if $(FROM),--upgrade-from $(FROM),--upgrade-to target/debug/examples/next-release) $(if $(SEED),--seed $(SEED)) $(FLAGS)
+
+# The release build of a commit, as in `make rolling-upgrade FROM=target/commits/0a3459b5/silt`.
+target/commits/%/silt: | setup
+	rm -rf $(@D)
+	git clone --quiet --shared --no-checkout . $(@D)/source
+	git -C $(@D)/source checkout --quiet --detach $$(git rev-parse --verify '$*^{commit}')
+	cd $(@D)/source && cargo build --release --locked --package silt --target-dir target
+	mv $(@D)/source/target/release/silt $@
+	rm -rf $(@D)/source
 
 fuzz: test-programs ## Run random SQL, forks and kills in step with stock Postgres; takes LENGTH=1h, SEED=7, JOBS=8, REPLAY=script and FLAGS
 	target/debug/silt-fuzz $(if $(LENGTH),--length $(LENGTH)) $(if $(SEED),--seed $(SEED)) \

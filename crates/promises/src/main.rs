@@ -13,7 +13,7 @@ use std::time::Duration;
 use clap::{Parser, ValueEnum};
 use silt_base::Result;
 
-use self::nemesis::{Cluster, Disaster, Layout};
+use self::nemesis::{Cluster, Disaster, Layout, Upgrade};
 use self::record::{FAULTS_FILE, FaultKind, Recorder};
 use self::workload::{Bulk, Target, Workload};
 
@@ -37,9 +37,8 @@ enum Arguments {
         /// Afterwards cause these, one by one, and follow the runbook [default: all]
         #[arg(long, value_delimiter = ',', num_args = 0..=1)]
         disasters: Option<Vec<Disaster>>,
-        /// Instead of faults, upgrade the cluster to this program, go back, and upgrade it again
-        #[arg(long, conflicts_with_all = ["faults", "disasters", "length"])]
-        upgrade_to: Option<PathBuf>,
+        #[command(flatten)]
+        other: OtherRelease,
     },
     /// Load a cluster that runs elsewhere. Faults must end before the load does
     Workload {
@@ -64,16 +63,44 @@ struct Run {
     seed: u64,
 }
 
+#[derive(clap::Args)]
+#[group(multiple = false)]
+struct OtherRelease {
+    /// Start on this earlier `silt`, upgrade, go back, and upgrade again. The faults come while the
+    /// nodes run both releases, and before and after `silt upgrade finish`
+    #[arg(long, value_name = "PROGRAM")]
+    upgrade_from: Option<PathBuf>,
+    /// Instead of faults, upgrade the cluster to this program, go back, and upgrade it again
+    #[arg(long, value_name = "PROGRAM", conflicts_with_all = ["faults", "disasters", "length"])]
+    upgrade_to: Option<PathBuf>,
+}
+
+impl OtherRelease {
+    /// The upgrade between that release and `silt`, if one was asked for.
+    fn upgrade<'a>(
+        &'a self,
+        silt: &'a Path,
+        run: &Run,
+        faults: &'a [FaultKind],
+    ) -> Option<Upgrade<'a>> {
+        let (older, newer, length_of_faults) = match (&self.upgrade_from, &self.upgrade_to) {
+            (Some(older), _) => (&**older, silt, run.length),
+            (None, Some(newer)) => (silt, &**newer, Duration::ZERO),
+            (None, None) => return None,
+        };
+        Some(Upgrade { older, newer, faults, length_of_faults, seed: run.seed })
+    }
+}
+
 #[tokio::main]
 async fn main() -> ExitCode {
     let outcome = match Arguments::parse() {
-        Arguments::Local { run, mut layout, faults, disasters, upgrade_to } => {
+        Arguments::Local { run, layout, faults, disasters, other } => {
             let disasters = match disasters.as_deref() {
                 Some([]) => Disaster::value_variants(),
                 named => named.unwrap_or_default(),
             };
-            layout.is_for_upgrade = upgrade_to.is_some();
-            local(&run, layout, &faults, disasters, upgrade_to.as_deref()).await
+            local(&run, layout, &faults, disasters, &other).await
         }
         Arguments::Workload { run, target } => remote(&run, &target).await,
         Arguments::Check { record } => checker::check(&record),
@@ -90,10 +117,10 @@ async fn main() -> ExitCode {
 
 async fn local(
     run: &Run,
-    layout: Layout,
+    mut layout: Layout,
     faults: &[FaultKind],
     disasters: &[Disaster],
-    upgrade_to: Option<&Path>,
+    other: &OtherRelease,
 ) -> Result<bool> {
     let (program, is_isolated) = (std::env::current_exe()?, std::env::var_os(ISOLATED).is_some());
     if !is_isolated && can_isolate() {
@@ -106,16 +133,19 @@ async fn local(
     }
     begin(run)?;
     let programs = program.parent().unwrap_or(Path::new("."));
-    let cluster = Cluster::start(programs, &run.record, layout, is_isolated).await?;
-    let bulk = if upgrade_to.is_some() { Bulk::SMALL } else { Bulk::local() };
+    let silt = programs.join("silt");
+    let upgrade = other.upgrade(&silt, run, faults);
+    layout.is_for_upgrade = upgrade.is_some();
+    let first = upgrade.as_ref().map_or(&*silt, |it| it.older);
+    let cluster = Cluster::start(first, programs, &run.record, layout, is_isolated).await?;
+    let bulk = if upgrade.is_some() { Bulk::SMALL } else { Bulk::local() };
     let mut workload = Workload::start(&cluster.target, run.seed, bulk, &run.record).await?;
     let recorder = Arc::new(Recorder::create(&run.record.join(FAULTS_FILE))?);
     let while_in_use = Arc::downgrade(&recorder);
     std::thread::spawn(move || nemesis::record_starvation(&while_in_use));
     let rage_and_examine = async {
-        let raged = if let Some(next) = upgrade_to {
-            workload.resume_waking();
-            nemesis::upgrade(&cluster, next, run.seed, &recorder).await
+        let raged = if let Some(upgrade) = &upgrade {
+            nemesis::upgrade(&cluster, upgrade, &mut workload, &recorder).await
         } else {
             nemesis::rage(&cluster, faults, run.seed, run.length, &recorder).await
         };

@@ -3,9 +3,10 @@
 use std::fs;
 use std::net::Ipv4Addr;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use silt_base::{Error, Result};
 use tempfile::TempDir;
 
@@ -58,14 +59,18 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub target: Target,
     pub layout: Layout,
+    /// The `silt` that the operator runs, whichever the nodes do.
+    pub command_line: PathBuf,
     /// Whether it has a network and mounts of its own, which some faults need.
     pub is_isolated: bool,
     _root: TempDir,
 }
 
 impl Cluster {
-    /// Runs the `silt` and `silt-test-s3` of `programs`, and keeps their logs in `out`.
+    /// Starts Silt's nodes on `silt`, and keeps all logs in `out`. `programs` is the folder of this
+    /// checkout's `silt` and `silt-test-s3`.
     pub async fn start(
+        silt: &Path,
         programs: &Path,
         out: &Path,
         layout: Layout,
@@ -74,7 +79,7 @@ impl Cluster {
         let root = tempfile::Builder::new().prefix("silt-promises-").tempdir()?;
         // Each Postgres runs as a user of its own.
         fs::set_permissions(&root, fs::Permissions::from_mode(0o755))?;
-        let mut nodes = lay_out(root.path(), programs, out, layout, is_isolated);
+        let mut nodes = lay_out(root.path(), silt, programs, out, layout, is_isolated);
         let scheme = if layout.plaintext { "http" } else { "https" };
         let target = Target {
             url: join(&nodes, Kind::Controller, |it| {
@@ -85,7 +90,7 @@ impl Cluster {
         let hosts = nodes.iter().map(|node| format!(" --host {}", node.address));
         let init =
             format!("secrets init {}{}", target.secrets.display(), hosts.collect::<String>());
-        run(programs.join("silt"), &init).await?;
+        run(silt, &init).await?;
         configure(&mut nodes, &target, layout);
         if is_isolated {
             network::prepare(&nodes).await?;
@@ -94,7 +99,8 @@ impl Cluster {
             disk::prepare(node, is_isolated)?;
             node.start()?;
         }
-        let cluster = Self { nodes, target, layout, is_isolated, _root: root };
+        let command_line = programs.join("silt");
+        let cluster = Self { nodes, target, layout, command_line, is_isolated, _root: root };
         cluster.until_up().await?;
         Ok(cluster)
     }
@@ -133,6 +139,7 @@ impl Cluster {
 
 fn lay_out(
     root: &Path,
+    silt: &Path,
     programs: &Path,
     out: &Path,
     layout: Layout,
@@ -150,11 +157,11 @@ fn lay_out(
             has_own_session: is_isolated && layout.is_for_upgrade,
             disk: root.join(&name),
             log: out.join(format!("{name}.log")),
-            program: match kind {
+            program: Mutex::new(match kind {
                 Kind::Objects => programs.join("silt-test-s3"),
                 Kind::Etcd => "etcd".into(),
-                _ => programs.join("silt"),
-            },
+                _ => silt.into(),
+            }),
             name,
             arguments: Vec::new(),
             variables: Vec::new(),

@@ -32,7 +32,7 @@ use self::node::{Kind, Node};
 pub use self::operator::stand_by;
 pub use self::starvation::record_starvation;
 use self::strike::Strike;
-pub use self::upgrade::upgrade;
+pub use self::upgrade::{Upgrade, upgrade};
 use crate::record::FaultKind::{self, *};
 use crate::record::Recorder;
 

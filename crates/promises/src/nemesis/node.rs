@@ -39,7 +39,8 @@ pub struct Node {
     /// A file system of its own, if the cluster is isolated. Its files are in [`Self::dir`].
     pub disk: PathBuf,
     pub log: PathBuf,
-    pub program: PathBuf,
+    /// What its next start runs. An upgrade replaces it.
+    pub program: Mutex<PathBuf>,
     pub arguments: Vec<String>,
     pub variables: Vec<(String, String)>,
     pub process: Mutex<Option<Child>>,
@@ -59,14 +60,17 @@ impl Node {
         self.start_with(&[])
     }
 
-    pub fn start_with(&self, variables: &[(&str, &str)]) -> Result<()> {
-        self.start_program(&self.program, variables)
+    /// Starts it on `program`, which later starts run too.
+    pub fn start_on(&self, program: &Path) -> Result<()> {
+        *self.program.lock() = program.into();
+        self.start()
     }
 
-    pub fn start_program(&self, program: &Path, variables: &[(&str, &str)]) -> Result<()> {
+    pub fn start_with(&self, variables: &[(&str, &str)]) -> Result<()> {
         if self.pid().is_some() {
             return Ok(());
         }
+        let program: &Path = &self.program.lock();
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command =
             Command::new(if self.has_own_session { "setsid".as_ref() } else { program });

@@ -53,8 +53,7 @@ pub async fn misses_a_disk(cluster: &Cluster, acceptor: &Node) -> Result<bool> {
 
 /// Runs the command line with the words of `line`, and returns what it printed.
 pub async fn silt(cluster: &Cluster, line: &str) -> Result<String> {
-    let (silt, target) = (&cluster.ours().next().expect("there are some").program, &cluster.target);
-    let mut command = Command::new(silt);
+    let (mut command, target) = (Command::new(&cluster.command_line), &cluster.target);
     command.args(line.split(' ')).kill_on_drop(true).env("SILT_URL", &target.url);
     command.env("SILT_TOKEN", target.token()?.trim()).env("SILT_CA_FILE", target.authority());
     let output = command.output().await?;

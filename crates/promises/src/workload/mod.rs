@@ -27,6 +27,7 @@ use futures::future::join_all;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use silt_base::Result;
+use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -83,6 +84,8 @@ pub struct Workload {
     world: Arc<World>,
     clients: TaskTracker,
     stop: CancellationToken,
+    /// Those of the clients that [`Self::resume_waking`] has started, each with what stops it alone.
+    wakers: Vec<(CancellationToken, JoinHandle<()>)>,
     seeds: ChaCha8Rng,
 }
 
@@ -92,7 +95,8 @@ impl Workload {
         let world = Arc::new(World::create(target, seed, bulk, out, &TENANTS).await?);
         world.record(now(), Operation::Begin { seed });
         let (stop, seeds) = (CancellationToken::new(), ChaCha8Rng::seed_from_u64(seed));
-        let mut workload = Self { world, clients: TaskTracker::new(), stop, seeds };
+        let mut workload =
+            Self { world, clients: TaskTracker::new(), stop, wakers: Vec::new(), seeds };
         workload.resume_writing();
         for tenant in 0..TENANTS.len() {
             workload.spawn(tenant, |client| client.rival_main(MIGRATING_LANE));
@@ -126,7 +130,17 @@ impl Workload {
 
     /// Starts clients that wake new forks, and record whether they were served.
     pub fn resume_waking(&mut self) {
-        (0..TENANTS.len()).for_each(|tenant| self.spawn(tenant, Client::stay_on_new_forks));
+        for tenant in 0..TENANTS.len() {
+            let client = Client { stop: self.stop.child_token(), ..self.client(tenant) };
+            self.wakers.push((client.stop.clone(), self.clients.spawn(client.stay_on_new_forks())));
+        }
+    }
+
+    /// Lets those clients end their runs. Call it before faults that are allowed to fail a run.
+    pub async fn pause_waking(&mut self) {
+        let (stops, tasks): (Vec<_>, Vec<_>) = self.wakers.drain(..).unzip();
+        stops.iter().for_each(CancellationToken::cancel);
+        join_all(tasks).await;
     }
 
     /// Makes forks that get their first writer only when writing resumes.
