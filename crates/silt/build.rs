@@ -8,8 +8,9 @@ use std::process::Command;
 const WORKSPACE: &str = "../..";
 /// What the program is made from.
 const SOURCES: [&str; 3] = ["crates", "Cargo.toml", "Cargo.lock"];
-/// Where Git keeps which commit is checked out, in either of its formats.
-const REFERENCES: [&str; 3] = ["HEAD", "refs/heads", "reftable"];
+/// What Git writes, in either of its formats, when this worktree moves to another commit. The
+/// branches themselves are shared, so watching those would rebuild at each commit of any worktree.
+const REFERENCES: [&str; 3] = ["HEAD", "logs/HEAD", "reftable"];
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");
@@ -23,7 +24,9 @@ fn main() {
 /// `None` if the sources are not a checkout, or Git is not installed.
 fn commit() -> Option<String> {
     let commit = git(&["rev-parse", "--short=12", "HEAD"])?;
-    for reference in REFERENCES {
+    // The log of `HEAD` can be turned off.
+    let branch = git(&["symbolic-ref", "--quiet", "HEAD"]);
+    for reference in REFERENCES.into_iter().chain(branch.as_deref()) {
         watch(&git(&["rev-parse", "--git-path", reference])?);
     }
     SOURCES.into_iter().for_each(watch);

@@ -32,6 +32,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use futures::future::BoxFuture;
 pub use options::Options;
 use silt_base::{Context, Error, ErrorKind, MountedPath, Result};
 use silt_objects::{Objects, addresses};
@@ -54,7 +55,11 @@ const EARLIER_GIVEN_UP_MAX: u32 = 16;
 const PUBLISH_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Runs until the node is asked to stop, or its disk fails.
-pub async fn run(node: Node, options: Options) -> Result<()> {
+pub fn run(node: Node, options: Options) -> BoxFuture<'static, Result<()>> {
+    Box::pin(run_role(node, options))
+}
+
+async fn run_role(node: Node, options: Options) -> Result<()> {
     let objects = silt_objects::open_for_cluster(node.object_store()?, node.cluster_id())?;
     let publishing = publish_address(node.clone(), objects);
     tokio::spawn(node.stopping().clone().run_until_cancelled_owned(publishing));

@@ -54,6 +54,7 @@ mod transfers;
 use std::sync::Arc;
 
 use controller::Controller;
+use futures::future::LocalBoxFuture;
 pub use options::{CatalogOptions, Options};
 use rows::{Edition, Key};
 use silt_base::Result;
@@ -61,7 +62,11 @@ use silt_wire::Node;
 use silt_wire::health::Check;
 
 /// Serves until the node is asked to stop.
-pub async fn run(node: Node, options: Options) -> Result<()> {
+pub fn run(node: Node, options: Options) -> LocalBoxFuture<'static, Result<()>> {
+    Box::pin(run_role(node, options))
+}
+
+async fn run_role(node: Node, options: Options) -> Result<()> {
     let catalog = options.catalog.open(node.dir(), node.options().advertise.as_deref()).await?;
     let rows = rows::Rows::new(catalog);
     let objects = silt_objects::open_for_cluster(node.object_store()?, node.cluster_id())?;

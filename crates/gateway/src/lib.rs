@@ -19,6 +19,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use futures::future::LocalBoxFuture;
 use silt_base::metrics::{self, Counter, Gauge, Histogram};
 use silt_base::{FairShare, Result};
 use silt_wire::security::{HandshakeQueue, PublicTls, PublicTlsOptions};
@@ -88,7 +89,12 @@ static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     ),
 });
 
-pub async fn run(node: Node, options: Options) -> Result<()> {
+/// Serves until the node is asked to stop.
+pub fn run(node: Node, options: Options) -> LocalBoxFuture<'static, Result<()>> {
+    Box::pin(run_role(node, options))
+}
+
+async fn run_role(node: Node, options: Options) -> Result<()> {
     let tls = PublicTls::start(&node, &options.public_tls)?;
     let (listener, address) = node.bind_public(options.postgres_listen)?;
     node.update_status(|status| {

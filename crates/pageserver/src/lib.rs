@@ -33,6 +33,7 @@ mod tenants;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::LocalBoxFuture;
 use silt_base::Result;
 use silt_layers::Store;
 use silt_objects::{Objects, addresses};
@@ -52,7 +53,11 @@ const FIND_PAUSE_MIN: Duration = Duration::from_secs(1);
 const FIND_PAUSE_MAX: Duration = Duration::from_secs(8);
 
 /// Serves until the node is asked to stop.
-pub async fn run(node: Node, options: Options) -> Result<()> {
+pub fn run(node: Node, options: Options) -> LocalBoxFuture<'static, Result<()>> {
+    Box::pin(run_role(node, options))
+}
+
+async fn run_role(node: Node, options: Options) -> Result<()> {
     let objects = silt_objects::open_for_cluster(node.object_store()?, node.cluster_id())?;
     let store = Store::new(objects.clone(), Arc::new(Replayer), options.for_layers(node.dir()))?;
     let finding = find_acceptors(node.clone(), objects.clone());

@@ -185,7 +185,7 @@ async fn conform(builder: Builder, suite: &Suite, must_refetch: bool) {
 
 #[tokio::test]
 async fn regression_suite() {
-    conform(Cluster::builder(), &REGRESSION, false).await;
+    conform(Cluster::builder().with_default_segments(), &REGRESSION, false).await;
 }
 
 #[tokio::test]

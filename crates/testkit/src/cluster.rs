@@ -14,7 +14,7 @@ use silt_postgres::version_under_test;
 use tempfile::TempDir;
 use tokio::process::Command;
 
-use crate::files::{forget_boot, unpack_cluster};
+use crate::files::{forget_boot, temporary_directory, unpack_cluster};
 use crate::{
     Etcd, Outcome, S3, Session, files_under, own_loopback, postgres_program, run, send_signal,
     until,
@@ -27,6 +27,7 @@ pub struct Builder {
     settings: BTreeMap<String, String>,
     arguments: String,
     is_distributed: bool,
+    has_small_segments: bool,
     archive: Option<PathBuf>,
     absent: Vec<String>,
 }
@@ -63,9 +64,19 @@ impl Builder {
     /// test of what such a session may still do would pass for that reason alone. Call it after
     /// planting other bugs.
     pub fn keeping_frozen_sessions(self) -> Self {
+        self.also_planting("frozen-hosts-keep-sessions")
+    }
+
+    /// Gives the acceptors' journals segments of the size that they have in production. Other
+    /// clusters have the smallest, so that a start writes an eighth of the zeros.
+    pub fn with_default_segments(self) -> Self {
+        Self { has_small_segments: false, ..self }
+    }
+
+    fn also_planting(self, switch: &str) -> Self {
         const BUGS: &str = "SILT_PLANTED_BUG";
         let others = self.settings.get(BUGS).cloned().or_else(|| std::env::var(BUGS).ok());
-        self.setting(BUGS, others.unwrap_or_default() + ",frozen-hosts-keep-sessions")
+        self.setting(BUGS, format!("{},{switch}", others.unwrap_or_default()))
     }
 
     pub fn without_setting(mut self, name: &str) -> Self {
@@ -81,10 +92,11 @@ impl Builder {
 
     pub async fn start(mut self) -> Cluster {
         let dir = tempfile::Builder::new().prefix("silt-test-").tempdir().unwrap();
+        let temporary = temporary_directory();
         // Stops the cluster when its input closes, which happens even if the test is killed.
         let janitor = std::process::Command::new("sh")
-            .args(["-c", r#"read _; "$0" down"#])
-            .arg(Cluster::binary())
+            .args(["-c", r#"read _; "$0" down; rm -rf --one-file-system "$1""#])
+            .args([&Cluster::binary(), &temporary])
             .env("SILT_DIR", dir.path())
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
@@ -98,7 +110,10 @@ impl Builder {
             self = self.arguments("--controllers 2").setting("SILT_ETCD", etcd.url());
             self.settings.extend(s3.settings("objects"));
         }
-        let cluster = Cluster { services, dir, janitor };
+        if self.has_small_segments {
+            self = self.also_planting("small-segments");
+        }
+        let cluster = Cluster { services, dir, temporary, janitor };
 
         let address = own_loopback();
         if let Some(archive) = &self.archive {
@@ -121,6 +136,8 @@ impl Builder {
 pub struct Cluster {
     services: Option<(Etcd, S3)>,
     dir: TempDir,
+    /// The `TMPDIR` of the nodes and of commands. The janitor deletes it.
+    temporary: PathBuf,
     janitor: Child,
 }
 
@@ -131,6 +148,7 @@ impl Cluster {
             settings: [("SILT_DEFAULT_POSTGRES".into(), version_under_test().to_string())].into(),
             arguments: String::new(),
             is_distributed,
+            has_small_segments: true,
             archive: None,
             absent: Vec::new(),
         }
@@ -170,7 +188,7 @@ impl Cluster {
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(Self::binary());
         command.args(line.split_whitespace()).env("SILT_DIR", self.dir());
-        command.env_remove("SILT_URL").env_remove("SILT_TOKEN");
+        command.env("TMPDIR", &self.temporary).env_remove("SILT_URL").env_remove("SILT_TOKEN");
         command
     }
 

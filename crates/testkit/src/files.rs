@@ -1,12 +1,31 @@
-//! Looks at directories that running nodes may be changing.
+//! A cluster's directories, which running nodes may be changing.
 
 use std::collections::BTreeMap;
+use std::fs::Permissions;
 use std::net::Ipv4Addr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use tokio::process::Command;
 
 use crate::run;
+
+const MEMORY: &str = "/dev/shm";
+/// Docker gives a container 64 MiB there, which one `initdb` would fill.
+const MEMORY_BYTES_MIN: u64 = 4 << 30;
+
+/// Makes a directory like `/tmp`, in memory if there is room. The caller deletes it.
+///
+/// Each new tenant's `initdb` writes a thousand files there, which no test needs on a disk.
+pub(crate) fn temporary_directory() -> PathBuf {
+    let memory = rustix::fs::statvfs(MEMORY).unwrap();
+    let has_room = memory.f_blocks * memory.f_frsize >= MEMORY_BYTES_MIN;
+    let parent = if has_room { MEMORY.into() } else { std::env::temp_dir() };
+    let path = tempfile::Builder::new().prefix("tmp-of-silt-").tempdir_in(parent).unwrap().keep();
+    // Postgres's programs run as another user than a node that is root.
+    std::fs::set_permissions(&path, Permissions::from_mode(0o1777)).unwrap();
+    path
+}
 
 /// Every file at or below `path`, which need not exist.
 pub fn files_under(path: &Path) -> Vec<PathBuf> {
@@ -26,7 +45,7 @@ pub(crate) fn forget_boot(dir: &Path) {
     let place = dir.to_string_lossy();
     let place = &place[place.rfind("silt-test-").expect("it is in a test's cluster")..];
     let place = place.replace(|it: char| !it.is_ascii_alphanumeric(), "-");
-    let files = std::fs::read_dir("/dev/shm").into_iter().flatten().flatten();
+    let files = std::fs::read_dir(MEMORY).into_iter().flatten().flatten();
     for file in files.filter(|file| file.file_name().to_string_lossy().contains(&place)) {
         std::fs::remove_file(file.path()).ok();
     }

@@ -69,5 +69,9 @@ impl Space {
 }
 
 pub(super) fn segment_bytes(limit: u64) -> u32 {
+    // A test's cluster then starts without filling 150 MiB with zeros.
+    if silt_base::planted::is_on("small-segments") {
+        return SEGMENT_BYTES_MIN as u32;
+    }
     (limit / SEGMENTS_IN_LIMIT).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX) as u32
 }

@@ -14,6 +14,7 @@ mod pages;
 mod pr_run;
 mod start;
 
+use futures::future::LocalBoxFuture;
 use silt_base::Result;
 
 use crate::harness::{self, Cluster, Report};
@@ -62,7 +63,11 @@ pub enum Benchmark {
 
 impl Benchmark {
     /// Deletes the tenants that it made, however it ends.
-    pub async fn run(self, cluster: &Cluster) -> Result<Report> {
+    pub fn run(self, cluster: &Cluster) -> LocalBoxFuture<'_, Result<Report>> {
+        Box::pin(self.measure_and_clean_up(cluster))
+    }
+
+    async fn measure_and_clean_up(self, cluster: &Cluster) -> Result<Report> {
         let measure = async {
             cluster.until_witnessed().await?;
             match self {

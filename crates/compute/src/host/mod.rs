@@ -16,6 +16,7 @@ mod server_logs;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::LocalBoxFuture;
 use parking_lot::Mutex;
 use silt_base::{Error, ErrorKind, Result, waits};
 use silt_page_cache::PageCaches;
@@ -61,7 +62,11 @@ struct Host {
 }
 
 /// Runs a compute host until `node` stops, and then stops its computes in good order.
-pub async fn run(node: Node, options: Options) -> Result<()> {
+pub fn run(node: Node, options: Options) -> LocalBoxFuture<'static, Result<()>> {
+    Box::pin(run_role(node, options))
+}
+
+async fn run_role(node: Node, options: Options) -> Result<()> {
     options.check()?;
     // A huge page for each small thread and each launcher would outweigh the computes themselves.
     let _ = rustix::thread::disable_transparent_huge_pages(true);

@@ -88,6 +88,8 @@ impl Serve {
 }
 
 impl<RoleOptions: clap::Args> Settings<RoleOptions> {
+    /// Each role's `run` returns a boxed future. Rust compiles an `async fn` in the crate that awaits
+    /// it, so otherwise all roles would be compiled here, after their own crates and at each change.
     async fn run(
         self,
         role: Role,

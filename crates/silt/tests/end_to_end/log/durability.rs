@@ -33,7 +33,7 @@ async fn transfer_until_cut_off(session: Session, client: i64) -> Vec<i64> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn acknowledged_commits_survive_a_killed_compute_and_the_loss_of_its_files() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::builder().with_default_segments().start().await;
     let watcher = cluster.create_tenant("bank").await;
     let url = cluster.url("bank/main").await;
     run(postgres_program("pgbench").args(["-i", "-s", "20", &url])).await.success();
@@ -75,7 +75,7 @@ async fn acknowledged_commits_survive_a_killed_compute_and_the_loss_of_its_files
 
 #[tokio::test]
 async fn a_second_compute_deposes_the_first() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::builder().with_default_segments().start().await;
     let first = cluster.create_tenant("shop").await;
     first.execute("create table notes (note text); insert into notes values ('before')").await;
     first.execute("begin; insert into notes values ('deposed')").await;
@@ -93,7 +93,7 @@ async fn a_second_compute_deposes_the_first() {
 
 #[tokio::test]
 async fn commits_need_a_majority_and_reads_of_the_past_do_not() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::builder().with_default_segments().start().await;
     let session = cluster.create_tenant("shop").await;
     session.execute("create table numbers (n int); insert into numbers values (1)").await;
 
@@ -129,7 +129,7 @@ async fn commits_need_a_majority_and_reads_of_the_past_do_not() {
 /// An error is an answer too, so it waits for a majority.
 #[tokio::test]
 async fn statements_that_time_out_without_a_majority_end_with_their_sessions() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::builder().with_default_segments().start().await;
     cluster.silt("tenant create shop").await;
     let sessions = futures::future::join_all([(); 20].map(|()| cluster.connect("shop/main"))).await;
     let silent = ["acceptor-1", "acceptor-2"];
@@ -146,7 +146,7 @@ async fn statements_that_time_out_without_a_majority_end_with_their_sessions() {
 
 #[tokio::test]
 async fn page_servers_come_back_from_empty_directories_with_the_same_pages() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::builder().with_default_segments().start().await;
     let session = cluster.create_tenant("shop").await;
     session
         .execute(
