@@ -17,8 +17,8 @@ inputs:
     description: The tenant
     required: true
   branch:
-    description: The branch. Any text will do, such as feature/login. One that this action did not make is refused
-    default: pr-${{ github.event.pull_request.number }}
+    description: The branch. Any text will do, such as feature/login. One that this action did not make is refused. Unless given, it is pr-NUMBER, or outside a pull request run-ID
+    default: ${{ github.event.pull_request.number && format('pr-{0}', github.event.pull_request.number) || format('run-{0}', github.run_id) }}
   from:
     description: The branch to fork. Unless given, a branch keeps its parent, and a new one is a fork of main
     default: ""

@@ -3,6 +3,12 @@
 set -euo pipefail
 export LC_ALL=C
 
+# Outside a pull request, its number and its branch's name are empty, and all such runs would share one database.
+if [[ -z $BRANCH || $BRANCH == *[-_/] && -z ${GITHUB_HEAD_REF:-} && $BRANCH != "${GITHUB_REF_NAME:-}" ]]; then
+  echo "::error::the input 'branch' is empty or ends in a separator, as if an expression in it has no value in this event; leave it out, or use github.run_id"
+  exit 1
+fi
+
 work=$(mktemp -d)
 trap 'rm -r "$work"' EXIT
 tenant="${SILT_URL%/}/v1/tenants/$TENANT"

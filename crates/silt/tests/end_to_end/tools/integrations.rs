@@ -64,6 +64,16 @@ async fn the_github_action_creates_resets_and_deletes() {
 }
 
 #[tokio::test]
+async fn the_github_action_refuses_a_name_that_all_runs_outside_pull_requests_would_share() {
+    for branch in ["", "pr-", "preview/"] {
+        let mut script = Command::new(repository_file("integrations/github-action/branch.sh"));
+        script.env_remove("GITHUB_HEAD_REF").envs([("ACTION", "reset"), ("BRANCH", branch)]);
+        let outcome = run(&mut script).await;
+        assert!(outcome.code == Some(1) && outcome.stdout.contains("'branch'"), "{outcome:?}");
+    }
+}
+
+#[tokio::test]
 async fn the_github_action_touches_no_branch_that_it_did_not_make() {
     let (cluster, variables) = demo_cluster().await;
     cluster.silt("branch create demo/staging").await;
