@@ -26,5 +26,12 @@ statement and the stack. A saved log is rewritten when it is next read.
 
 **Tests.** `a_password_is_withheld_however_it_is_written` and `an_error_in_json_quotes_none_of_it`.
 
-**Left open.** Another such test found three forms that the log keeps: `password text COLLATE "C" := '…'`, `'{"password" "…"}'::json`, and the context
-`SQL expression "'…' || 1/0"` of a password's initializer that fails. They match no pattern. No fix was tried.
+## Collations, a missing colon and initializers
+
+Another such test found three forms that the log kept: `password text COLLATE "C" := '…'`, `'{"password" "…"}'::json`, and the context
+`SQL expression "'…' || 1/0"` of a password's initializer that fails. They matched no pattern.
+
+The pattern now takes a collation and array bounds in a declaration, and a JSON key that no colon follows. Postgres's context does not name an initializer's variable, so
+an initializer with any literal is withheld, and so is every quoted expression of a statement that has a password. The log then loses that error's stack, which the client still gets.
+
+**Tests.** `an_expression_that_may_be_a_password_is_withheld`, and further forms in the tests above.

@@ -21,10 +21,13 @@ static PASSWORD: LazyLock<Regex> = LazyLock::new(|| {
           (password"?) (?: \s | /\*.*?\*/ | --[^\n]*\n )* (?: (?:e|n|u&|\\)?' | \$\D | % )
         | (password"?)
           # A declaration has a type before its value.
-          (?: (?:\s+constant)? \s+[\w.%"]+ (?:\s+varying)? (?:\s*\(\d+\))? (?:\s+not\s+null)? )?
+          (?: (?:\s+constant)? \s+[\w.%"]+ (?:\s+varying)? (?:\s*\(\d+\))? (?:\s*\[\d*\])*
+              (?:\s+collate\s*[\w."-]+)? (?:\s+not\s+null)? )?
           \s* (?: :?=\s*(?:[^\s$]|\$\D) | \bdefault\s*(?:e?'|\$\D) )
         | (password"?) \s* :\s*\\?"
         | (password\\*") \s* :\s*[^\s:]
+          # JSON whose colon is missing or mistyped.
+        | [{,] \s* \\*" [^"]* (password\\*") \s* ;? \s* \\*"
         | (\b (?:create|alter) \s+ (?:role|user|group) \s+ [^\s;']+ [^;']*? \s pas+w[a-z]*) \b
         | (://[^\s/:]*:) [^\s@]* @"#,
     )
@@ -34,6 +37,13 @@ static QUOTATION: LazyLock<Regex> = LazyLock::new(|| pattern("( at or near) "));
 /// An error in JSON quotes a piece of it, which may be a password without its key.
 static JSON_QUOTATION: LazyLock<Regex> = LazyLock::new(|| {
     pattern(r"^(DETAIL:  Token|DETAIL:  Expected .*?, but found|CONTEXT:  JSON data, line \d+:) ")
+});
+/// An error in PL/pgSQL quotes the expression that failed.
+static EXPRESSION: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r"(?s)^(CONTEXT:.*?SQL expression|QUERY:) "));
+/// It does not name the variable of an initializer, so any literal there may be a password.
+static INITIALIZER: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(r"(?s)^(CONTEXT:.*?SQL expression) .*?['$].*local variable initialization")
 });
 static IN_DEADLOCK: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\tProcess \d+:"));
 
@@ -62,6 +72,8 @@ pub fn redact(log: &mut ServerLog) -> bool {
             if message[0].text.starts_with("ERROR:") && std::mem::take(&mut is_statement_secret) {
                 has_changed |= withhold_after(&QUOTATION, message) == Some(true);
             }
+            let expression = if is_statement_secret { &EXPRESSION } else { &INITIALIZER };
+            has_changed |= withhold_after(expression, message) == Some(true);
             let first_break = message.iter().skip(1).position(|it| it.text.starts_with('\t'));
             let first_line = ..first_break.map_or(message.len(), |it| it + 1);
             has_changed |= withhold_after(&JSON_QUOTATION, &mut message[first_line]) == Some(true);
@@ -135,7 +147,10 @@ mod tests {
             "do $$ declare password text := 'hunter2'; begin end $$",
             "do $$ declare db_password constant character varying (9) not null = 'hunter2'",
             "do $$ declare password users.secret%type default 'hunter2'; begin end $$",
+            "do $$ declare password text COLLATE \"C\" := 'hunter2'; begin end $$",
+            "do $$ declare password text[] collate pg_catalog.\"en-US\" not null default '{hunter2}'",
             "select '{\"password\": hunter2}'",
+            "select '{\"user\": \"u\", \"db_password\" \"hunter2\"}'::json",
             r#"select '"{\"password\": \"hunter2\"}"'"#,
             "alter server s options (pass\nword 'a\nhunter2')",
         ] {
@@ -162,10 +177,28 @@ mod tests {
     }
 
     #[test]
+    fn an_expression_that_may_be_a_password_is_withheld() {
+        let context =
+            "CONTEXT:  SQL expression \"'hunter2' || 1/0\"\n\tPL/pgSQL function f() line 2";
+        let secret = "STATEMENT:  do $$ declare password text := 'hunter2' || 1/0; begin end $$";
+        for rest in [
+            format!("{context} during statement block local variable initialization"),
+            format!("{context} at RETURN\n{secret}"),
+            format!("QUERY:  'hunter2' || absent\n{secret}"),
+        ] {
+            let log = redacted(0, &format!("ERROR:  it failed\n{rest}"));
+            assert!(!log.contains("hunter2") && log.starts_with("ERROR:  it failed\n"), "{log}");
+        }
+        let plain = format!("ERROR:  it failed\n{context} at RETURN\nSTATEMENT:  select f()");
+        assert_eq!(redacted(0, &plain), plain);
+    }
+
+    #[test]
     fn the_word_alone_withholds_nothing() {
         let log = "ERROR:  column \"password\" does not exist\n\
             STATEMENT:  select password, 'http://h:80/' from users where password = $1\n\
             STATEMENT:  select \"password\"::text, password from users where id = 1\n\
+            STATEMENT:  select \"id\", \"password\", \"name\" from users\n\
             STATEMENT:  create table users (password text not null, age int default '1')\n\
             STATEMENT:  select log_in(password := $1, remember := true)\n\
             FATAL:  password authentication failed for user \"r\"";

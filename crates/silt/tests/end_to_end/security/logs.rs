@@ -9,6 +9,8 @@ async fn a_failed_statement_is_logged_and_saved_without_its_password() {
     for statement in [
         "alter role missing password 'hunter2'",
         "alter role missing password hunter2",
+        "do 'declare password text collate \"C\" := ''hunter2'' || 1/0; begin end'",
+        r#"select '{"password" "hunter2"}'::json"#,
         "do $$ begin execute 'alter role missing password\n''hunter2'' login'; end $$",
     ] {
         session.try_rows(statement).await.unwrap_err();
