@@ -121,6 +121,5 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 | [head-best-of-quorum](head-best-of-quorum.patch) | `c09eeb0` |
 | [ingest-speed](ingest-speed.patch) | `9d3925c` |
 | [layer-format-zstd](layer-format-zstd.patch) | `023d79c` |
-| [resumed-writer-checksum](resumed-writer-checksum.patch) | `8f77777` |
 | [scratch-rule-wait-for-room](scratch-rule-wait-for-room.patch) | `1f3d6f3` |
 | [state-at-every-position-no-futures](state-at-every-position-no-futures.patch) | `7661d11` |

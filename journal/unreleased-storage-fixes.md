@@ -1,6 +1,6 @@
-# Three partial fixes for storage that are built, but not released
+# Three partial fixes for storage that were built, but not released
 
-[The patch](unreleased-storage-fixes.patch) has them, with their tests. Those pass, but most end-to-end tests have not run with it. A second model read them.
+They were dropped, since none closes its bug. Commit `0a3459b5` has them with their tests, as `journal/unreleased-storage-fixes.patch`. Those pass, but most end-to-end tests have not run with it. A second model read them.
 It found no fault in the first, but could not run the end-to-end tests on S3 in time. The other two can stop a sound cluster.
 
 | Bug | The fix | What it leaves, or risks |

@@ -18,4 +18,4 @@ server's memory may be needed. While object storage is silent the server answers
 
 **Test.** `a_page_server_that_is_paused_through_a_restore_ends_before_it_answers`.
 
-A further, partial fix is [built, but not released](../unreleased-storage-fixes.md).
+A further, partial fix was [built, but not released](../unreleased-storage-fixes.md).

@@ -40,4 +40,4 @@ A copy of the mark beside each object, with one listing that must show both, was
 versioning, which [hides archived WAL](versioned-bucket-hid-the-newest-objects.md); keeping them doubles the objects; and S3's directory buckets list only whole folders.
 Credentials that only one store accepts close all of it.
 
-A further, partial fix is [built, but not released](../unreleased-storage-fixes.md).
+A further, partial fix was [built, but not released](../unreleased-storage-fixes.md).

@@ -54,7 +54,7 @@ Confirmations of the term do not wait for the comparison either, so until it end
 
 ## A checksum in each append
 
-It was built in the consensus crate, and left out ([patch](../resumed-writer-checksum.patch)). Each append carries a running checksum of its writer's earlier WAL.
+It was built in the consensus crate, and left out, since it mends only a case that TCP all but rules out. Commit `0a3459b5` has the patch, as `journal/resumed-writer-checksum.patch`. Each append carries a running checksum of its writer's earlier WAL.
 An acceptor keeps that of its own end in memory, takes no append that contradicts it, and returns it. The writer stops if it is not its own.
 Nothing is stored: a restart forgets the sum, but also breaks the connection.
 

@@ -32,4 +32,4 @@ So a check whose listing reaches no edition that the catalog has settled lists t
 
 **Left.** On such a server, hidden orphans are not deleted, and a tenant's stored bytes are counted too low.
 
-A further, partial fix is [built, but not released](../unreleased-storage-fixes.md).
+A further, partial fix was [built, but not released](../unreleased-storage-fixes.md).
