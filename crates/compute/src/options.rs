@@ -8,6 +8,8 @@ use silt_base::{Error, Result, parse_size};
 use silt_postgres::directory::LOADED_DIRECTORIES_MAX;
 use silt_wire::transport::lanes::LaneOptions;
 
+use crate::postmaster::SettingList;
+
 const SCRATCH_LIMIT_MIN: u64 = 8 << 20;
 /// Their scripts only declare objects, and name none but their own and built-in ones.
 const TRUSTED_EXTENSIONS: &str = "autoinc,bloom,insert_username,moddatetime,\
@@ -76,9 +78,10 @@ pub struct Options {
     /// The most disk for the statistics of sleeping branches, by which autovacuum goes
     #[arg(long, env = "SILT_STATISTICS_DISK", default_value = "4GiB", value_parser = parse_size)]
     pub statistics_disk: u64,
-    /// Defaults for every Postgres, as name=value, separated by semicolons
-    #[arg(long = "postgres-setting", env = "SILT_POSTGRES_SETTINGS", value_delimiter = ';')]
-    pub postgres_settings: Vec<String>,
+    /// Defaults for every Postgres, written as in postgresql.conf and separated by semicolons. The
+    /// host offers only the versions of Postgres that start with them
+    #[arg(long = "postgres-setting", env = "SILT_POSTGRES_SETTINGS")]
+    pub postgres_settings: Vec<SettingList>,
     /// The extensions that a database's owner may create, besides those that Postgres trusts. List
     /// none that gives ordinary roles files, programs or an untrusted language, or whose script can
     /// run the owner's code, as that of earthdistance can
@@ -101,10 +104,13 @@ impl Options {
         if self.scratch_disk.is_some_and(|disk| disk < SCRATCH_LIMIT_MIN) {
             return Err(Error::invalid(format!("--scratch-disk must be at least {least}MiB")));
         }
-        match self.postgres_settings.iter().find(|setting| !setting.contains('=')) {
-            Some(bad) => Err(Error::invalid(format!("{bad:?} is not a setting like work_mem=8MB"))),
-            None => Ok(()),
-        }
+        Ok(())
+    }
+
+    /// The names and values of all `--postgres-setting`, in their order.
+    pub(crate) fn given_settings(&self) -> impl Iterator<Item = (&str, &str)> {
+        let all = self.postgres_settings.iter().flat_map(|list| &list.0);
+        all.map(|(name, value)| (name.as_str(), value.as_str()))
     }
 
     /// A checkpoint writes all shared buffers at once, and the scratch must have room for them.

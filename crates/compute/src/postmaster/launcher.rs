@@ -103,7 +103,29 @@ impl Launcher {
         remove(&root);
         DirBuilder::new().recursive(true).mode(0o700).create(&root).context(root.display())?;
         let (root, supervisors) = (root.canonicalize()?, TaskTracker::new());
-        Ok(Self { root, programs, library, sandboxes, options, supervisors })
+        let mut launcher = Self { root, programs, library, sandboxes, options, supervisors };
+        if launcher.options.given_settings().next().is_some() {
+            launcher.keep_versions_that_start().await?;
+        }
+        Ok(launcher)
+    }
+
+    /// A setting or a library may suit only some versions. Controllers then send the host no
+    /// branch of the others. Fails if the settings suit none.
+    async fn keep_versions_that_start(&mut self) -> Result<()> {
+        for version in self.versions() {
+            let trial = PostmasterConfig::of_new_tenant(version);
+            settings::check_given(&trial, &self.options)?;
+            if let Err(error) = self.start(&trial).await {
+                self.programs.remove(&version);
+                let what = format!("PostgreSQL {version} does not take --postgres-setting");
+                if self.programs.is_empty() {
+                    return Err(Error::invalid(format_args!("{what}: {error}")));
+                }
+                tracing::error!(%error, "{what}, so this host does not offer that version");
+            }
+        }
+        Ok(())
     }
 
     pub fn versions(&self) -> Vec<PostgresVersion> {
@@ -157,7 +179,9 @@ impl Launcher {
         // Only the library asks for a channel, so this is its handshake too. A Postgres without it
         // finds no checkpoint, and ends.
         let waiting = postmaster.termination.guard(endpoints.channels.readable()).await;
-        waiting.context("start Postgres")??;
+        if !waiting.context("start Postgres")?? {
+            return Err(postmaster.termination.ended().await).context("start Postgres");
+        }
         Ok((postmaster, endpoints))
     }
 

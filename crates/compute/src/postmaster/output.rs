@@ -106,7 +106,7 @@ fn with_advice(cause: &str) -> String {
     match cause.starts_with("FATAL:  could not access file") {
         true => format!(
             "{cause}; install that library on the compute hosts (Postgres's own are in its contrib \
-             package), or set shared_preload_libraries without it"
+             package), or set shared_preload_libraries to ''"
         ),
         false => cause.to_owned(),
     }
@@ -121,6 +121,8 @@ fn explains_an_end(line: &str, is_servers: bool, is_ready: bool) -> bool {
     line.starts_with("PANIC:")
         || (is_servers && line.starts_with("LOG:") && line.contains(") was terminated by signal"))
         || (line.starts_with("FATAL:") && !is_ready)
+        // The FATAL that follows only says that the configuration has errors.
+        || (is_servers && !is_ready && line.starts_with("LOG:") && line.contains(" parameter \""))
 }
 
 #[cfg(test)]

@@ -2,9 +2,13 @@
 
 use std::fmt::Write;
 
+use silt_base::{Error, Result};
 use silt_postgres::directory::{ANSWER_DEFAULTS, PostmasterConfig, is_minimum};
 
 use crate::options::Options;
+
+const LIBRARIES: &str = "shared_preload_libraries";
+const STATEMENTS_LIBRARY: &str = "pg_stat_statements";
 
 /// What the host relies on. These go on the command line, which `ALTER SYSTEM` cannot override.
 const PINNED: &[(&str, &str)] = &[
@@ -38,20 +42,18 @@ const DEFAULTS: &[(&str, &str)] = &[
     // Each prefetch becomes a read that runs beside the others.
     ("effective_io_concurrency", "32"),
     ("maintenance_io_concurrency", "32"),
-    ("shared_preload_libraries", "pg_stat_statements"),
     // Their text is kept whole, so it would show an operator's passwords to monitoring roles.
     ("pg_stat_statements.track_utility", "off"),
     // Like `auto`, but EXPLAIN prints what it does without that library.
     ("compute_query_id", "regress"),
 ];
 
+/// Postgres's command line.
 pub fn arguments(postmaster_config: &PostmasterConfig, options: &Options) -> Vec<String> {
     let from_storage = postmaster_config.settings.iter().map(|&(name, ref needed)| {
-        let given = options.postgres_settings.iter().filter_map(|text| text.split_once('='));
-        let given =
-            given.filter(|it| is_minimum(name) && it.0.trim() == name).map(|it| it.1.trim());
+        let given = options.given_settings().filter(|it| is_minimum(name) && it.0 == name);
         let size = |value: &&str| value.parse::<u64>().ok();
-        (name, given.fold(needed.as_str(), |most, it| std::cmp::max_by_key(most, it, size)))
+        (name, given.fold(needed.as_str(), |most, it| std::cmp::max_by_key(most, it.1, size)))
     });
     PINNED
         .iter()
@@ -61,17 +63,42 @@ pub fn arguments(postmaster_config: &PostmasterConfig, options: &Options) -> Vec
         .collect()
 }
 
+/// Refuses an operator's setting that the command line would silently override.
+pub fn check_given(postmaster_config: &PostmasterConfig, options: &Options) -> Result<()> {
+    let from_storage = postmaster_config.settings.iter().map(|(name, value)| (*name, &**value));
+    for (name, fixed) in PINNED.iter().copied().chain(from_storage) {
+        if !is_minimum(name) && options.given_settings().any(|it| it.0 == name && it.1 != fixed) {
+            return Err(Error::invalid(format_args!(
+                "Silt needs {name} to be '{fixed}'; take it out of --postgres-setting"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// The text of `postgresql.conf`.
 pub fn configuration(options: &Options) -> String {
     let buffers = format!("{}kB", options.effective_shared_buffers() >> 10);
     let temporary = format!("{}kB", ((options.scratch_limit / 2) >> 10).min(i32::MAX as u64));
     let sizes = [("shared_buffers", buffers.as_str()), ("temp_file_limit", temporary.as_str())];
-    let operators = options.postgres_settings.iter().filter_map(|text| text.split_once('='));
+    let libraries = libraries(options);
+    let defaults = DEFAULTS.iter().copied().chain(ANSWER_DEFAULTS).chain(sizes);
     let mut text = String::new();
-    for (name, value) in
-        DEFAULTS.iter().copied().chain(ANSWER_DEFAULTS).chain(sizes).chain(operators)
+    for (name, value) in defaults.chain(options.given_settings()).chain([(LIBRARIES, &*libraries)])
     {
-        let _ = writeln!(text, "{} = '{}'", name.trim(), value.trim().replace('\'', "''"));
+        let value = value.replace('\\', r"\\").replace('\'', "''").replace('\n', r"\n");
+        let _ = writeln!(text, "{name} = '{value}'");
     }
     text
+}
+
+/// An operator's libraries come on top of the one that tenants are promised. Only an empty list
+/// leaves that out, for a Postgres that lacks it.
+fn libraries(options: &Options) -> String {
+    match options.given_settings().filter(|it| it.0 == LIBRARIES).last() {
+        None => STATEMENTS_LIBRARY.into(),
+        Some((_, "")) => String::new(),
+        // Postgres loads a library once, however often it is named.
+        Some((_, given)) => format!("{given},{STATEMENTS_LIBRARY}"),
+    }
 }

@@ -38,10 +38,10 @@ impl MessageSocket {
         self.0.async_io(Interest::WRITABLE, send).await.map(drop)
     }
 
-    /// Waits until a message is there, or Postgres has gone.
-    pub async fn readable(&self) -> io::Result<()> {
+    /// Waits until a message is there, or Postgres has gone, and says whether one is.
+    pub async fn readable(&self) -> io::Result<bool> {
         let peek = || Ok(rustix::net::recv(&self.0, &mut [0], RecvFlags::PEEK)?);
-        self.0.async_io(Interest::READABLE, peek).await.map(drop)
+        self.0.async_io(Interest::READABLE, peek).await.map(|(length, _)| length > 0)
     }
 
     /// A longer message than `buffer` is cut short. Fails once Postgres has gone.

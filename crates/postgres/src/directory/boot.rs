@@ -13,7 +13,7 @@ use super::{Snapshot, control, path, settings};
 use crate::image::locks;
 use crate::key::{self, Database};
 use crate::slru::Slru;
-use crate::state::Control;
+use crate::state::{Control, Parameters};
 use crate::wal::checkpoint::Checkpoint;
 use crate::wal::effect::Ending;
 use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
@@ -77,6 +77,21 @@ pub struct PostmasterConfig {
     pub settings: Vec<(&'static str, String)>,
     /// The start of a `pg_control` whose checkpoint is no timeline's.
     pub control_file: Vec<u8>,
+}
+
+impl PostmasterConfig {
+    /// That of a tenant which has stored nothing that needs more.
+    pub fn of_new_tenant(version: PostgresVersion) -> Self {
+        let parameters = Parameters { wal_level: Parameters::REPLICA, ..Parameters::default() };
+        let control = Control::new(version, 0, parameters);
+        let prepared = settings::PREPARED_TRANSACTIONS_MIN.to_string();
+        let pinned = settings::pinned(version).map(|(name, value)| (name, value.to_owned()));
+        Self {
+            version,
+            settings: pinned.chain([(settings::PREPARED_TRANSACTIONS, prepared)]).collect(),
+            control_file: control::encode(&control, &Checkpoint::placeholder()),
+        }
+    }
 }
 
 /// A file that is zeros but for a few pieces.
@@ -190,7 +205,7 @@ impl Snapshot {
     /// The settings without which Postgres would not start from this state, or would lose some.
     pub(super) fn implied_settings(&self) -> Vec<(&'static str, String)> {
         let prepared = self.keys(key::PREPARED).count().max(settings::PREPARED_TRANSACTIONS_MIN);
-        let mut settings = vec![("max_prepared_transactions", prepared.to_string())];
+        let mut settings = vec![(settings::PREPARED_TRANSACTIONS, prepared.to_string())];
         // The share of prepared transactions must hold all their locks, or sessions would have none.
         let states = Vec::from_iter(self.keys(key::PREPARED).map(|(_, state)| state));
         let counts = locks::counts(&states, self.control.version);

@@ -47,6 +47,7 @@ pub const ANSWER_DEFAULTS: [(&str, &str); 3] = [
     ("default_text_search_config", "pg_catalog.english"),
 ];
 
+pub const PREPARED_TRANSACTIONS: &str = "max_prepared_transactions";
 /// Postgres does not start with fewer slots than it has prepared transactions.
 pub const PREPARED_TRANSACTIONS_MIN: usize = 100;
 

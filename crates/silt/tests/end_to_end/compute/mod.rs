@@ -9,6 +9,7 @@ mod file_copies;
 mod fills;
 mod full_scratch;
 mod host;
+mod host_settings;
 mod interruptions;
 mod late_copies;
 mod library;

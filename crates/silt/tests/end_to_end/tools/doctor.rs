@@ -48,10 +48,10 @@ async fn it_fails_on_an_installation_that_is_not_whole() {
 
 #[tokio::test]
 async fn it_fails_on_a_remembered_setting_with_which_postgres_does_not_start() {
-    let cluster =
-        Cluster::builder().setting("SILT_POSTGRES_SETTINGS", "wrok_mem=8MB").start().await;
+    let since_17 = "transaction_timeout=1h";
+    let cluster = Cluster::builder().setting("SILT_POSTGRES_SETTINGS", since_17).start().await;
     let problem = problem_with_computes(&mut cluster.command("doctor")).await;
-    assert!(problem.contains("start Postgres"), "{problem}");
+    assert!(problem.contains("PostgreSQL 15") && problem.contains("host"), "{problem}");
 }
 
 /// Debian keeps `share` far from `bin`, and Postgres finds it by their relative place.

@@ -1,0 +1,18 @@
+# A compute host's settings did something else than they said
+
+**Found by** a model that set up a host as an operator would.
+
+**The faults.** Quotes that were pasted from `postgresql.conf` became part of the value, so `search_path = 'shop, public'` found no table. A backslash or a semicolon in a value was misread too.
+`shared_preload_libraries` replaced `pg_stat_statements`. A setting or a library that one version of Postgres lacked failed each start of that version while the host showed as up.
+A setting that Silt fixes on the command line, such as `wal_level`, was silently overridden.
+
+**The cause.** The host split the text at `;` and `=`, and quoted the rest. Nothing tried the result before a tenant did.
+
+**The fix.** One pattern reads the list by the rules of `postgresql.conf`, but still takes a bare value with commas. At its start the host launches one postmaster for each version, as for a spare, which
+parses the file and loads the libraries. It then offers only the versions that started. To exit instead was rejected: a host with all versions installed and `pg_cron` for the one in use would no longer start.
+
+The first trial passed every setting: the wait for a postmaster's handshake also ended, as a success, when Postgres had died. It now tells the two apart.
+
+**The cost.** A host that has settings starts one short-lived Postgres for each version.
+
+**Tests.** `compute::host_settings`, and those of `postmaster::setting_list`.
