@@ -24,7 +24,7 @@ export async function branchesView(tenant) {
   const title = html("h1", {}, tenant);
   const count = html("span", { class: "faint" });
   const oninput = () => setChoice(chosen?.name);
-  const moment = html("input", { id: "moment", class: "wide", placeholder: "At its head, or a time or position", oninput });
+  const moment = html("input", { id: "moment", class: "wide", placeholder: "At its head, a position, or a time with a zone", oninput });
   const name = html("input", { id: "name", required: "", placeholder: "New branch's name" });
   const url = html("input", { id: "url", class: "wide", readonly: "", hidden: "" });
   const filter = html("input", { id: "filter", class: "wide", placeholder: "Filter branches", oninput: redraw });

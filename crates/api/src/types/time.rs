@@ -5,11 +5,13 @@ use std::ops::{Add, Sub};
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
-use chrono::{DateTime, NaiveDateTime, SecondsFormat};
+use chrono::{DateTime, SecondsFormat};
 use silt_base::{Error, Lsn};
 use utoipa::ToSchema;
 
 use super::serde_as_text;
+
+const TIME_FORM: &str = "a time with a zone, like 2027-01-04T10:00:00Z or 2027-01-04 05:00:00-05";
 
 /// A time, written as in RFC 3339. It counts microseconds since 1970.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
@@ -70,19 +72,15 @@ impl fmt::Display for Timestamp {
     }
 }
 
-/// Reads RFC 3339 and what Postgres prints. A time with no zone is in UTC.
+/// Reads RFC 3339 and what Postgres prints for a `timestamptz`. A time with no zone is refused,
+/// since only its writer knows which moment it means.
 impl FromStr for Timestamp {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let spaced = text.replacen('T', " ", 1);
-        let zoned = DateTime::parse_from_str(&spaced, "%Y-%m-%d %H:%M:%S%.f%#z");
-        let plain = || NaiveDateTime::parse_from_str(&spaced, "%Y-%m-%d %H:%M:%S%.f");
-        let time = zoned.map(|time| time.naive_utc()).or_else(|_| plain()).ok();
-        let micros = time.and_then(|time| u64::try_from(time.and_utc().timestamp_micros()).ok());
-        micros.map(Self).ok_or_else(|| {
-            Error::invalid(format_args!("{text:?} is not a time like 2027-01-04T10:00:00Z"))
-        })
+        let time = DateTime::parse_from_str(&text.replacen('T', " ", 1), "%Y-%m-%d %H:%M:%S%.f%#z");
+        let micros = time.ok().and_then(|time| u64::try_from(time.timestamp_micros()).ok());
+        micros.map(Self).ok_or_else(|| Error::invalid(format_args!("{text:?} is not {TIME_FORM}")))
     }
 }
 
@@ -93,20 +91,20 @@ serde_as_text!(Timestamp);
 pub enum At {
     /// The last whole record at or before this position.
     Position(Lsn),
-    /// The state that holds every commit made at or before this time.
+    /// The last record that was surely saved by this time.
     Time(Timestamp),
 }
 
 /// What `At` reads, apart from days that do not exist and some looser spellings of a time.
 const AT_PATTERN: &str = "^([0-9A-Fa-f]{1,8}/[0-9A-Fa-f]{1,8}|\
     (19[7-9][0-9]|[2-9][0-9]{3})-(0[1-9]|1[0-2])-(0[1-9]|[12][0-9]|3[01])[T ]\
-    ([01][0-9]|2[0-3]):[0-5][0-9]:[0-5][0-9]([.][0-9]{1,9})?(Z|[+-][01][0-9](:[0-5][0-9])?)?)$";
+    ([01][0-9]|2[0-3]):[0-5][0-9]:[0-5][0-9]([.][0-9]{1,9})?(Z|[+-][01][0-9](:[0-5][0-9])?))$";
 
 impl utoipa::PartialSchema for At {
     fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
         utoipa::openapi::ObjectBuilder::new()
             .schema_type(utoipa::openapi::Type::String)
-            .description(Some("A position like `0/16B3748`, or a time as in RFC 3339."))
+            .description(Some("A position like `0/16B3748`, or a time with a zone as in RFC 3339."))
             .pattern(Some(AT_PATTERN))
             .examples(["0/16B3748"])
             .into()
@@ -136,7 +134,7 @@ impl FromStr for At {
     fn from_str(text: &str) -> Result<Self, Error> {
         text.parse().map(Self::Position).or_else(|_| text.parse().map(Self::Time)).map_err(|_| {
             Error::invalid(format_args!(
-                "{text:?} is neither a position like 0/16B3748 nor a time like 2027-01-04T10:00:00Z"
+                "{text:?} is neither a position like 0/16B3748 nor {TIME_FORM}"
             ))
         })
     }
@@ -156,12 +154,21 @@ mod tests {
             "2027-01-04T10:00:00.25Z",
             "2027-01-04 10:00:00.25+00",
             "2027-01-04 15:30:00.250000+05:30",
-            "2027-01-04 10:00:00.25",
         ] {
             assert_eq!(text.parse(), Ok(At::Time(expected)), "{text}");
         }
         assert_eq!("0/10".parse(), Ok(At::Position(Lsn(16))));
         assert!("yesterday".parse::<At>().is_err());
         assert!("1969-01-01T00:00:00Z".parse::<At>().is_err());
+    }
+
+    #[test]
+    fn refuses_a_time_without_a_zone() {
+        for text in ["2027-01-04 10:00:00.25", "2027-01-04T10:00:00"] {
+            for refusal in [text.parse::<At>().unwrap_err(), text.parse::<Timestamp>().unwrap_err()]
+            {
+                assert!(refusal.to_string().contains("with a zone"), "{refusal}");
+            }
+        }
     }
 }

@@ -8,7 +8,7 @@ use silt_api::{
 };
 use silt_base::{Error, ErrorKind, Result};
 
-use super::arguments::{BranchAt, BranchPath, seconds};
+use super::arguments::{BranchAt, BranchPath, moment, seconds};
 use super::deleted::{deleted_table, loss_note, show_deletion};
 use crate::context::Context;
 use crate::output::{cell, table, time};
@@ -93,8 +93,8 @@ day. Any other is gone at once.")]
     Restore {
         #[arg(value_name = "TENANT/BRANCH")]
         path: BranchPath,
-        /// A position like 0/16B3748, or a time like 2027-01-04T10:00:00Z
-        #[arg(long, visible_alias = "to", value_name = "LSN|TIME")]
+        /// A position like 0/16B3748, or a time like 2027-01-04T10:00:00Z (with no zone, it is in yours)
+        #[arg(long, visible_alias = "to", value_name = "LSN|TIME", value_parser = moment)]
         at: At,
         /// The name for the present state [default: made from the branch's name]
         #[arg(long, value_name = "BRANCH")]

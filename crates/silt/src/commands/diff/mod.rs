@@ -13,7 +13,7 @@ use silt_logical::dump_without_locks;
 use silt_postgres::Binaries;
 use similar::TextDiff;
 
-use super::arguments::BranchPath;
+use super::arguments::{BranchPath, moment};
 use super::connect::postgres_client;
 use crate::context::Context;
 
@@ -71,11 +71,7 @@ impl FromStr for Side {
 
     fn from_str(text: &str) -> Result<Self> {
         let (path, at) = text.split_once('@').map_or((text, None), |(path, at)| (path, Some(at)));
-        Ok(Self {
-            label: text.to_owned(),
-            path: path.parse()?,
-            at: at.map(str::parse).transpose()?,
-        })
+        Ok(Self { label: text.to_owned(), path: path.parse()?, at: at.map(moment).transpose()? })
     }
 }
 
