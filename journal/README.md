@@ -44,6 +44,7 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 - [Ingest against crash recovery](ingest-speed.md): the same bytes on both sides, and a second thread.
 - [Exact cleanup](exact-cleanup.md): dropping single versions, and knowing when not to.
 - [The end of the history window](history-horizon.md): from "seven days" to a position.
+- [A time is the last saved record](a-time-is-the-last-saved-record.md): why it is no longer the last commit, and what that deleted.
 - [What a time means](what-a-time-means.md): the last commit, restores, and why five wrong answers were missed.
 - [Any page server reads](any-server-reads.md): failover without a controller, and one owner for writes.
 - [Reusing a generation](reusing-a-generation.md): reopening a timeline without deposing its siblings.

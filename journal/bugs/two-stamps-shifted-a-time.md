@@ -40,3 +40,15 @@ So the only other choice is to refuse in both runs. But the first is the ordinar
 and times would not work while one acceptor is away. Nor can the host's clock settle the second row, since it may be as far behind.
 
 The two tests that were expected to fail went with [a fix that was undone](time-in-an-outage-was-refused.md).
+
+## The first row is now refused
+
+The guess that nearly every time lies between two stamps was wrong. With one acceptor dead, at 500 commits a second on one disk, stamps that were over 10 ms apart covered 0.1% and 0.8% of the time in two runs.
+So the earlier of two stamps no longer stands on the word of the host's clock, and a time between two that are over 10 ms apart is refused, with an LSN.
+No freeze was needed to show the fault: a commit that waited 100 ms for its second acceptor showed at a time in the middle of that wait.
+
+**Cost.** Those refusals. They also come while one acceptor's clock is wrong and another lags, so `nor_does_one_acceptor_whose_clock_is_off` now allows them, and demands as many right answers as before.
+
+**Test.** `a_time_at_which_only_one_acceptor_had_a_commit_does_not_show_it`.
+
+The second row stays: clocks agree only to 10 ms.

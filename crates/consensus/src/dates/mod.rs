@@ -84,8 +84,7 @@ impl Date {
         Self { wal, earliest: WallTime::MIN, latest: WallTime::MAX }
     }
 
-    /// Whether the doubt is no wider than a busy disk makes it. The date is then `earliest`, unless
-    /// that clock was behind.
+    /// Whether the doubt is no wider than a busy disk makes it, so that people can be shown `earliest`.
     pub fn is_narrow(&self) -> bool {
         self.latest.since(self.earliest) <= DELAY_MAX
     }

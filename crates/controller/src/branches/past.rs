@@ -76,7 +76,8 @@ impl Branches {
         };
         if let Some(At::Time(time)) = at {
             self.history.check_gaps(transaction, timeline, time, point.position).await?;
-            // The last commit can precede the fork, and its maker may see nothing from before that.
+            // In WAL without dates a time means the last commit. That can precede the fork, and the
+            // fork's maker may see nothing from before it.
             let start = branch.forked_at;
             if branch.safeguards.made_by.is_some() && !is_before_fork && point.position < start {
                 return Box::pin(self.history.resolve(transaction, timeline, Some(start.into())))
@@ -108,17 +109,7 @@ impl Branches {
     ) -> Result<(Point, Eras)> {
         let at = at.filter(|_| !planted::is_on("fork-ignores-its-position"));
         let point = self.point(transaction, branch, timeline, at);
-        let (mut point, eras) = tokio::try_join!(point, Eras::of(transaction, timeline.id))?;
-        // The last commit of an idle source can precede all that its token may see.
-        let oldest = caller.oldest_readable(branch, timeline)?;
-        if let Some(At::Time(time)) = at
-            && point.position < oldest
-            && caller.require_access(branch).is_err()
-            && Box::pin(self.history.was_saved_by(timeline, oldest, time)).await?
-        {
-            point =
-                Box::pin(self.point(transaction, branch, timeline, Some(oldest.into()))).await?;
-        }
+        let (point, eras) = tokio::try_join!(point, Eras::of(transaction, timeline.id))?;
         caller.require_right_to_read(branch, timeline, point.position)?;
         let point = point.check_depth()?;
         Box::pin(self.history.secure(&point)).await?;

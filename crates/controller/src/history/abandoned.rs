@@ -8,7 +8,6 @@ use std::iter::successors;
 
 use futures::{StreamExt, TryStreamExt};
 use silt_base::{ClusterVersion, Lsn, Result, TimelineId};
-use silt_wire::protocol::pages::Moment;
 
 use super::{History, row_of};
 use crate::rows::{
@@ -110,52 +109,23 @@ impl History {
         end: Lsn,
     ) -> Result<Option<Lsn>> {
         let last_pin = last_pin.max(timeline.horizon);
-        let known = timeline.abandoned.unwrap_or(Abandoned { after: end, next_commit: Lsn::MAX });
         let (pins, beyond) = (Pin::on(timeline.id), Pin::past(timeline.id, last_pin));
         let is_too_old = |it: Version| it.cluster < ClusterVersion::RECORDED_ENDINGS;
-        if last_pin >= known.after
+        if last_pin >= timeline.abandoned.map_or(end, |it| it.after)
             || self.rows.get(&Key::<Version>::all()).await?.is_none_or(is_too_old)
             || !self.rows.page(&pins, Some(&beyond), 1).await?.is_empty()
         {
             return Ok(timeline.abandoned.map(|it| it.after));
         }
-        let next_commit = match self.first_commit(timeline, last_pin, known.after).await {
-            Ok(first) => first.unwrap_or(known.next_commit),
-            // Another cleanup may have given up what was searched. It has then recorded that before.
-            Err(error) => {
-                let now = self.rows.get(&timeline.key()).await?.and_then(|row| row.abandoned);
-                let abandoned = Some(now.filter(|it| it.after < known.after).ok_or(error)?);
-                let timeline = Timeline { abandoned, ..timeline.clone() };
-                return Box::pin(self.abandon_after(&timeline, last_pin, end)).await;
-            }
-        };
         let record = self.rows.transact(|transaction| async move {
             let row = row_of(&transaction, timeline.reference()).await?;
             if row.abandoned.is_none_or(|it| it.after > last_pin) {
-                let abandoned = Some(Abandoned { after: last_pin, next_commit });
+                let abandoned = Some(Abandoned { after: last_pin, next_commit: last_pin });
                 transaction.put(&Timeline { abandoned, ..row });
             }
             Ok(Some(last_pin))
         });
         record.await
-    }
-
-    /// The end of the first commit that follows `after` and ends by `through`.
-    async fn first_commit(
-        &self,
-        timeline: &Timeline,
-        mut after: Lsn,
-        through: Lsn,
-    ) -> Result<Option<Lsn>> {
-        let mut first = self.locate(timeline, Moment::LastCommit, through).await?;
-        while first.since(after) > 1 {
-            let middle = after + first.since(after) / 2;
-            match self.locate(timeline, Moment::LastCommit, middle).await? {
-                commit if commit > after => first = commit,
-                _ => after = middle,
-            }
-        }
-        Ok((first > after).then_some(first))
     }
 }
 

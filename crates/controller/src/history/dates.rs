@@ -20,27 +20,6 @@ pub(super) struct Saved {
     pub is_undated: bool,
 }
 
-/// How the times in commit records may settle a doubt that the stamps leave.
-#[derive(Default)]
-struct Tiebreak {
-    /// The end of what was saved by the time if the earlier of two close stamps is right.
-    likely: Lsn,
-    /// Whether some WAL is in doubt only because its stamps may be late.
-    may_be_late: bool,
-}
-
-impl Tiebreak {
-    fn note(&mut self, dates: &[Date], time: WallTime) {
-        let unsure = dates.iter().rev().take_while(|date| date.latest > time);
-        for date in unsure.filter(|date| date.earliest <= time) {
-            self.may_be_late |= date.is_only_upper_bound();
-            if date.is_narrow() {
-                self.likely = self.likely.max(date.wal.end);
-            }
-        }
-    }
-}
-
 impl Timeline {
     /// See [`Witnesses::Survivors`].
     pub fn survivors(&self, agreed_through: Lsn) -> Witnesses {
@@ -49,8 +28,8 @@ impl Timeline {
 }
 
 impl History {
-    /// The end of the last commit that the lineage had saved by `time`, which may no longer be kept.
-    pub(super) async fn commit_by(&self, timeline: &Timeline, time: Timestamp) -> Result<Lsn> {
+    /// The end of the last record that the lineage had surely saved by `time`. It may no longer be kept.
+    pub(super) async fn position_by(&self, timeline: &Timeline, time: Timestamp) -> Result<Lsn> {
         let log = self.log(timeline);
         let head = match log.head().await {
             // The search would take the lack of members for a lack of WAL.
@@ -62,7 +41,7 @@ impl History {
         if saved.least < saved.most && head.is_ok() && log.catch_up().await.is_ok() {
             saved = self.saved_by(timeline, time, head).await?;
         }
-        self.last_commit_of(timeline, time, saved).await
+        self.sure_end(timeline, time, saved).await
     }
 
     /// Searches the WAL up to `end`. If that is unknown, only a later date can settle the matter.
@@ -75,7 +54,7 @@ impl History {
         let (wall_time, mut end) = (WallTime(time.0), end);
         let mut most = end.clone().unwrap_or(Lsn::MAX);
         let (mut least, mut is_undated, mut unheard) = (most, true, None);
-        let mut tiebreak = Tiebreak::default();
+        let mut may_be_late = false;
         for holder in self.ancestry(timeline).await?.timelines() {
             if end.as_ref().is_ok_and(|end| *end <= holder.start) {
                 continue;
@@ -84,7 +63,8 @@ impl History {
             let Dates { list, failure } =
                 self.dates(holder, end, Witnesses::Majority, is_around).await?;
             unheard = failure.zip(list.last().map(|last| last.wal.start)).or(unheard);
-            tiebreak.note(&list, wall_time);
+            let mut unsure = list.iter().rev().take_while(|date| date.latest > wall_time);
+            may_be_late |= unsure.any(Date::is_only_upper_bound);
             if let Some(found) = search(&list, wall_time, &mut most) {
                 (least, is_undated) = (found, false);
                 break;
@@ -104,51 +84,45 @@ impl History {
             most = from;
         }
         let saved = Saved { least, most, is_undated };
-        match Box::pin(self.break_tie(timeline, time, saved, tiebreak)).await {
-            Err(error) if matches!(error.kind(), ErrorKind::NotKept | ErrorKind::Invalid) => {
-                Ok(saved)
-            }
-            settled => settled,
-        }
-    }
-
-    /// A commit is saved after the time that it bears. So the host's clock stands in for that of a
-    /// missing member, but only to bear out a stamp.
-    async fn break_tie(
-        &self,
-        timeline: &Timeline,
-        time: Timestamp,
-        mut saved: Saved,
-        Tiebreak { likely, may_be_late }: Tiebreak,
-    ) -> Result<Saved> {
-        if saved.least < likely
-            && likely <= saved.most
-            && !self.has_commit_after(timeline, time, likely).await?
-        {
-            saved = Saved { least: likely, is_undated: false, ..saved };
-        }
         if may_be_late
-            && saved.least < saved.most
-            && self.undated_commit_by(timeline, time, saved.most).await? <= saved.least
+            && least < most
+            && Box::pin(self.are_doubtful_commits_later(timeline, time, saved)).await?
         {
-            saved.most = saved.least;
+            return Ok(Saved { most: least, ..saved });
         }
         Ok(saved)
     }
 
-    /// The end of the last commit in `saved`, if that is the same wherever it ends.
-    pub(super) async fn last_commit_of(
+    /// Whether the times in commit records show that no commit in doubt was saved by `time`. A commit
+    /// is saved after the time that it bears, so the host's clock can bound stamps that may be late.
+    async fn are_doubtful_commits_later(
+        &self,
+        timeline: &Timeline,
+        time: Timestamp,
+        saved: Saved,
+    ) -> Result<bool> {
+        match self.undated_commit_by(timeline, time, saved.most).await {
+            Err(error) if matches!(error.kind(), ErrorKind::NotKept | ErrorKind::Invalid) => {
+                Ok(false)
+            }
+            commit => Ok(commit? <= saved.least),
+        }
+    }
+
+    /// The end of the WAL that was surely saved, unless a later commit may have been saved too.
+    /// Acceptors never split a record, so each date ends where a record does.
+    async fn sure_end(
         &self,
         timeline: &Timeline,
         time: Timestamp,
         Saved { least, most, is_undated }: Saved,
     ) -> Result<Lsn> {
-        let commit = match is_undated {
+        let end = match is_undated {
             true => self.undated_commit_by(timeline, time, least).await?,
-            false => self.locate(timeline, Moment::LastCommit, least).await?,
+            false => least,
         };
         if least == most {
-            return Ok(commit);
+            return Ok(end);
         }
         // Garbage collection drops dates too, and that is no fault of a clock.
         let ancestry = self.ancestry(timeline).await?;
@@ -156,7 +130,7 @@ impl History {
             return Err(ancestry.not_kept(format_args!("history does not go back to {time}")));
         }
         match self.locate(timeline, Moment::LastCommit, most).await? {
-            latest if latest <= least => Ok(commit),
+            latest if latest <= least => Ok(end),
             latest => Err(wrong_clock(time, latest)),
         }
     }

@@ -7,7 +7,7 @@ use super::History;
 use crate::rows::{Branch, Eras, Gap, Read, Timeline, Transaction};
 
 impl History {
-    /// `found` is the last commit that the lineage had made by `time`.
+    /// `found` is what `time` means in the lineage.
     pub async fn check_gaps(
         &self,
         transaction: &Transaction,
@@ -28,7 +28,7 @@ impl History {
         };
         Err(Error::not_kept(format_args!(
             "{time} is not in the branch's present history, or Silt 0.1 left no record that it \
-             is; {whereabouts}. The present history's last commit before it is at {found}"
+             is; {whereabouts}. By then the present history had reached {found}"
         )))
     }
 
@@ -41,11 +41,11 @@ impl History {
         let Some(branch) = branch else { return Ok(None) };
         let timeline = self.rows.get(&Timeline::at(branch.timeline_ref())).await?;
         let Some(timeline) = timeline else { return Ok(None) };
-        match self.commit_by(&timeline, time).await {
+        match self.position_by(&timeline, time).await {
             Err(error) if matches!(error.kind(), ErrorKind::NotKept | ErrorKind::NotFound) => {
                 Ok(None)
             }
-            commit => Ok((commit? > found).then_some(branch.name)),
+            position => Ok((position? > found).then_some(branch.name)),
         }
     }
 }

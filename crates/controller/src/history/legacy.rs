@@ -6,8 +6,8 @@ use silt_base::{Error, ErrorKind, Lsn, Result};
 use silt_postgres::legacy::last_commit_time;
 use silt_wire::protocol::pages::Moment;
 
-use super::{Ancestry, History, Point};
-use crate::rows::{ClockUncertainties, Timeline};
+use super::{History, Point};
+use crate::rows::{ClockUncertainties, Timeline, Transaction};
 
 impl History {
     /// The end of the last commit made by `time`, in the WAL up to `end`. Controllers used to record
@@ -38,21 +38,28 @@ impl History {
         Ok(commit)
     }
 
-    /// Whether all WAL up to `point` is from `time` or before. WAL between commits has no time of its
-    /// own, so the catalog must vouch for its age.
-    pub(super) async fn is_undated_point_older(
+    /// The oldest kept point, if it has no date and stands for `time`. An idle branch's last commit
+    /// leaves the history window, and times within the window must still work. WAL between commits
+    /// has no time of its own, so the catalog must vouch for its age.
+    pub(super) async fn oldest_undated_point(
         &self,
-        ancestry: &Ancestry,
-        point: &Point,
+        transaction: &Transaction,
+        timeline: &Timeline,
         time: Timestamp,
-    ) -> Result<bool> {
-        let (timelines, position) = (ancestry.timelines(), point.position);
+    ) -> Result<Option<Point>> {
+        let ancestry = self.ancestry(timeline).await?;
+        let oldest = ancestry.oldest_kept();
+        let point = self.kept_point(transaction, timeline, oldest).await?;
+        let saved = self.saved_by(timeline, time, Ok(oldest)).await?;
+        if !saved.is_undated || saved.least != oldest {
+            return Ok(None);
+        }
         let was_forked = |fork: &Timeline| {
-            fork.start >= position && fork.created_at.is_some_and(|created| created <= time)
+            fork.start >= oldest && fork.created_at.is_some_and(|created| created <= time)
         };
-        let was_reached = timelines.iter().any(was_forked)
-            || self.uploads(&point.timeline).await?.was_saved_by(position, time);
-        Ok(was_reached && !self.has_commit_after(&timelines[0], time, position).await?)
+        let was_reached = ancestry.timelines().iter().any(was_forked)
+            || self.uploads(&point.timeline).await?.was_saved_by(oldest, time);
+        Ok((was_reached && !self.has_commit_after(timeline, time, oldest).await?).then_some(point))
     }
 
     /// Whether a commit at or before the saved position `at` bears a time after `time`.

@@ -1,4 +1,4 @@
-//! Turns a time into a position: the end of the last commit that was saved by then.
+//! Turns a time into a position: the end of the last record that was surely saved by then.
 
 use std::time::Duration;
 
@@ -7,11 +7,9 @@ use silt_base::{Error, ErrorKind, Lsn, Result};
 use silt_consensus::dates::SYNC_TOLERANCE;
 use silt_wire::protocol::pages::Moment;
 
-use super::dates::{Saved, wrong_clock};
+use super::dates::wrong_clock;
 use super::{History, Point};
-use crate::rows::{
-    Branch, Era, Eras, Milestones, PreviousHistory, Rows, Timeline, TimelineRef, Transaction,
-};
+use crate::rows::{Branch, Era, Eras, PreviousHistory, Rows, Timeline, TimelineRef, Transaction};
 
 /// How far ahead of the acceptors' clocks a caller's may run.
 const CLOCK_SLACK: Duration = Duration::from_secs(5);
@@ -85,60 +83,63 @@ impl History {
         time: Timestamp,
     ) -> Result<Point> {
         let eras = Eras::of(transaction, timeline.id).await?;
-        let commit = match eras.around(time) {
-            None => self.commit_by(timeline, time).await?,
-            Some(era) => self.commit_within(timeline, era, time).await?,
+        let position = match eras.around(time) {
+            None => self.position_by(timeline, time).await?,
+            Some(era) => self.position_within(timeline, era, time).await?,
         };
         for margin in eras.margins_around(time) {
-            // If the present history had committed by `time`, the era was over by then.
-            let is_certain = commit > margin.own_after
-                || self.left_commit_by(margin.left, time).await? == Some(commit);
+            // If the present history had saved WAL by `time`, the era was over by then.
+            let is_certain = position > margin.own_after
+                || Box::pin(self.has_same_commits(margin.left, time, position)).await?;
             if !is_certain {
-                return Err(ambiguous(time, commit));
+                return Err(ambiguous(time, position));
             }
         }
-        match self.kept_point(transaction, timeline, commit).await {
+        match self.kept_point(transaction, timeline, position).await {
             Err(error) if error.kind() == ErrorKind::NotKept => {
-                self.idle_since_oldest(transaction, timeline, time).await?.ok_or(error)
+                Box::pin(self.oldest_undated_point(transaction, timeline, time)).await?.ok_or(error)
             }
             point => point,
         }
     }
 
-    /// Like [`History::commit_by`], for a time within `era`.
-    async fn commit_within(&self, timeline: &Timeline, era: &Era, time: Timestamp) -> Result<Lsn> {
-        let shared = self.shared_commit_by(timeline, era, time).await?;
-        // The controller that ended the era may have been ahead of the acceptors.
-        let is_after_era = |commit| era.shared_through.is_some_and(|shared| commit > shared);
-        match (shared, self.commit_by(timeline, time).await) {
-            (Some(shared), Ok(commit)) if shared == commit => Ok(commit),
-            (_, Ok(commit)) if shared.is_some() || is_after_era(commit) => {
-                Err(ambiguous(time, commit))
-            }
-            (_, Err(error)) if shared.is_some() || error.kind() == ErrorKind::Invalid => Err(error),
-            _ => Err(self.left_behind(timeline, era, time).await?),
-        }
-    }
-
-    /// The last commit by `time` in `era`, or `None` unless the lineage is sure to have it.
-    async fn shared_commit_by(
+    /// Like [`History::position_by`], for a time within `era`.
+    async fn position_within(
         &self,
         timeline: &Timeline,
         era: &Era,
         time: Timestamp,
-    ) -> Result<Option<Lsn>> {
-        let Some(shared) = era.shared_through else { return Ok(None) };
-        let saved = self.saved_by(timeline, time, Ok(shared)).await?;
-        let has_later_commit = saved.most < shared
-            && saved.most < self.locate(timeline, Moment::LastCommit, shared).await?
-            || saved.is_undated && self.has_commit_after(timeline, time, saved.least).await?;
-        if has_later_commit {
-            return self.last_commit_of(timeline, time, saved).await.map(Some);
+    ) -> Result<Lsn> {
+        let is_shared = self.has_all_saved_by(timeline, era, time).await?;
+        match self.position_by(timeline, time).await {
+            // The controller that ended the era may have been ahead of the acceptors.
+            Ok(position) if era.shared_through.is_some_and(|shared| position > shared) => {
+                Err(ambiguous(time, position))
+            }
+            Err(error) if error.kind() == ErrorKind::Invalid => Err(error),
+            position if is_shared => position,
+            _ => Err(self.left_behind(timeline, era, time).await?),
         }
-        // Only the timeline that was left knows when its next commit came.
-        let Some(previous_history) = &era.previous_history else { return Ok(None) };
+    }
+
+    /// Whether the lineage is sure to have all the WAL of `era` that was saved by `time`.
+    async fn has_all_saved_by(
+        &self,
+        timeline: &Timeline,
+        era: &Era,
+        time: Timestamp,
+    ) -> Result<bool> {
+        let Some(shared) = era.shared_through else { return Ok(false) };
+        let saved = self.saved_by(timeline, time, Ok(shared)).await?;
+        if saved.most < shared
+            || saved.is_undated && self.has_commit_after(timeline, time, saved.least).await?
+        {
+            return Ok(true);
+        }
+        // Only the timeline that was left knows when its next record came.
+        let Some(previous_history) = &era.previous_history else { return Ok(false) };
         let left = self.left_timeline(previous_history, time).await?;
-        Ok(self.left_commit_by(left, time).await?.filter(|commit| *commit <= shared))
+        Ok(self.left_position_by(left, time).await?.is_some_and(|(_, position)| position <= shared))
     }
 
     /// Nothing pins a timeline that was left unwritten. Once it is gone, its keeper's stands for it.
@@ -156,20 +157,40 @@ impl History {
         Ok(eras.is_none_or(|eras| eras.are_all_over_by(time)).then(|| keeper.timeline_ref()))
     }
 
-    /// The last commit by `time` of a timeline that was left, if that still has its history.
-    async fn left_commit_by(
+    /// Whether a timeline that was left had reached `position` by `time`, and had no later commit.
+    /// Its other records do not count, since by the cluster's time it was left before `time`.
+    async fn has_same_commits(
         &self,
         left: Option<TimelineRef>,
         time: Timestamp,
-    ) -> Result<Option<Lsn>> {
+        position: Lsn,
+    ) -> Result<bool> {
+        let Some((left, reached)) = self.left_position_by(left, time).await? else {
+            return Ok(false);
+        };
+        if reached <= position {
+            return Ok(reached == position);
+        }
+        match self.locate(&left, Moment::LastCommit, reached).await {
+            Err(error) if error.kind() == ErrorKind::NotKept => Ok(false),
+            commit => Ok(commit? <= position),
+        }
+    }
+
+    /// A timeline that was left and what `time` means there, if it still has its history.
+    async fn left_position_by(
+        &self,
+        left: Option<TimelineRef>,
+        time: Timestamp,
+    ) -> Result<Option<(Timeline, Lsn)>> {
         let Some(left) = left else { return Ok(None) };
         let left = self.rows.get(&Timeline::at(left)).await?;
         let Some(left) = left.filter(|left| left.horizon < Lsn::MAX) else { return Ok(None) };
-        match self.commit_by(&left, time).await {
+        match self.position_by(&left, time).await {
             Err(error) if matches!(error.kind(), ErrorKind::NotKept | ErrorKind::NotFound) => {
                 Ok(None)
             }
-            commit => commit.map(Some),
+            position => Ok(Some((left, position?))),
         }
     }
 
@@ -180,9 +201,11 @@ impl History {
                 Some(name) => format!("branch {}/{name} has it", timeline.tenant.name),
                 None => "the history that had it was reset, deleted or lost".into(),
             };
+        let shared = era.shared_through.map(|lsn| format!(". The two histories part at {lsn}"));
         Ok(Error::not_kept(format_args!(
-            "{time} is not in the branch's present history, which began at {}; {whereabouts}",
-            era.until
+            "{time} is not in the branch's present history, which began at {}; {whereabouts}{}",
+            era.until,
+            shared.unwrap_or_default()
         )))
     }
 
@@ -207,76 +230,12 @@ impl History {
         }
         Ok(name)
     }
-
-    /// Whether dates show that the committed WAL up to `position` was saved by `time`.
-    pub async fn was_saved_by(
-        &self,
-        timeline: &Timeline,
-        position: Lsn,
-        time: Timestamp,
-    ) -> Result<bool> {
-        let Saved { least, is_undated, .. } = self.saved_by(timeline, time, Ok(position)).await?;
-        Ok(least == position && !is_undated)
-    }
-
-    /// A position that stands for `time` for as long as that is within the history window. `commit`
-    /// is what `time` means, and the horizon can pass that for the end of an upload before `time`.
-    pub async fn lasting_position(
-        &self,
-        timeline: &Timeline,
-        time: Timestamp,
-        commit: Lsn,
-    ) -> Result<Lsn> {
-        let (mut end, mut last) = (Lsn::MAX, commit);
-        for holder in self.ancestry_down_to(timeline, commit).await?.timelines() {
-            let uploaded = match self.uploads(holder).await?.latest() {
-                latest if latest.at <= time => Some(latest.uploaded),
-                _ => self
-                    .rows
-                    .get(&Milestones::at(holder.id))
-                    .await?
-                    .and_then(|it| it.uploaded_by(time)),
-            };
-            // A fork point is pinned, however far the horizon goes.
-            let reach = uploaded.unwrap_or_default().max(holder.horizon).min(end);
-            if reach > holder.start {
-                last = reach;
-                break;
-            }
-            end = end.min(holder.start);
-        }
-        // Uploads are dated by a controller's clock, which must not decide what a time shows.
-        let stands_for_time = last > commit
-            && self.locate(timeline, Moment::LastCommit, last).await? <= commit
-            && self.was_saved_by(timeline, last, time).await?;
-        Ok(if stands_for_time { last } else { commit })
-    }
-
-    /// The oldest kept point, if it stands for `time`. An idle branch's last commit leaves the
-    /// history window, and times within the window must still work.
-    async fn idle_since_oldest(
-        &self,
-        transaction: &Transaction,
-        timeline: &Timeline,
-        time: Timestamp,
-    ) -> Result<Option<Point>> {
-        let ancestry = self.ancestry(timeline).await?;
-        let oldest = ancestry.oldest_kept();
-        let point = self.kept_point(transaction, timeline, oldest).await?;
-        let stands_for_time = match self.saved_by(timeline, time, Ok(oldest)).await? {
-            Saved { least, is_undated: false, .. } => least == oldest,
-            Saved { least, .. } => {
-                least == oldest && self.is_undated_point_older(&ancestry, &point, time).await?
-            }
-        };
-        Ok(stands_for_time.then_some(point))
-    }
 }
 
-fn ambiguous(time: Timestamp, commit: Lsn) -> Error {
+fn ambiguous(time: Timestamp, position: Lsn) -> Error {
     Error::invalid(format_args!(
         "{time} is ambiguous, since clocks disagreed on whether the branch's present history had \
-         begun; give an LSN, such as {commit}, where that history's own times put it"
+         begun; give an LSN, such as {position}, where that history's own times put it"
     ))
 }
 

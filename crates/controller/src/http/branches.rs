@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use silt_api::{
-    At, AtQuery, Branch, BranchUrl, CreateBranch, DeleteQuery, Deletion, Done, DriverQuery, List,
+    AtQuery, Branch, BranchUrl, CreateBranch, DeleteQuery, Deletion, Done, DriverQuery, List,
     ListQuery, Position, PostgresUrl, RestoreBranch, Restored, SanitizedBranch, UpdateBranch,
     UrlQuery,
 };
@@ -250,13 +250,7 @@ async fn get_url(
             let resolve = controller.branches.resolve(BranchPath { tenant, name }, query.at);
             let (branch, timeline, point) = resolve.await?;
             caller.require_right_to_read(&branch, &timeline, point.position)?;
-            let mut position = point.position;
-            if let Some(At::Time(time)) = query.at {
-                let lasting = controller.history.lasting_position(&timeline, time, position);
-                // The commit itself is a right answer too, if not for as long.
-                position = Box::pin(lasting).await.unwrap_or(position);
-            }
-            (branch, Some(position))
+            (branch, Some(point.position))
         } else {
             (controller.branches.get_for(caller, path).await?, None)
         };

@@ -29,7 +29,7 @@ impl fmt::Display for TimelineRef {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Abandoned {
     pub after: Lsn,
-    /// The end of its first commit, or [`Lsn::MAX`]. The times before that still mean the state at `after`.
+    /// No commit ends between `after` and this. Silt 0.3 requires the field, and took a time for a commit.
     pub next_commit: Lsn,
 }
 

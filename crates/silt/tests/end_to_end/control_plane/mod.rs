@@ -22,6 +22,7 @@ mod restarts;
 mod restored_catalog;
 mod retention;
 mod round_trips;
+mod saved_records;
 mod single_failures;
 mod slips;
 mod snapshots;

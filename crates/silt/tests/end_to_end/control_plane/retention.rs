@@ -235,7 +235,8 @@ async fn purging_a_restore_s_keeper_frees_what_only_it_read_and_leaves_the_share
     let tenant = CreateTenant { shards: Some(2), ..CreateTenant::named("shop") };
     let shop = Shop::start_with(Cluster::builder(), tenant).await;
     let first = shop.write("main", 1).await;
-    let second = shop.write("main", 2).await;
+    let before_the_load = Some(shop.timed_write("main", 2).await);
+    let second = shop.api.resolve("shop", "main", None).await.unwrap();
     let writer = shop.connect("main").await;
     writer.execute("begin").await;
     writer
@@ -267,8 +268,10 @@ async fn purging_a_restore_s_keeper_frees_what_only_it_read_and_leaves_the_share
     assert_eq!(shop.steps("main").await, "1,2");
     assert_eq!(shop.steps_at("main", first).await, "1");
     let fork = |at| CreateBranch { at, ..CreateBranch::fork("then", "main") };
-    assert_fails(shop.api.create_branch("shop", &fork(after_the_load)).await, NotKept, "deleted");
-    shop.api.create_branch("shop", &fork(during_the_load)).await.unwrap();
+    for freed in [during_the_load, after_the_load] {
+        assert_fails(shop.api.create_branch("shop", &fork(freed)).await, NotKept, "deleted");
+    }
+    shop.api.create_branch("shop", &fork(before_the_load)).await.unwrap();
     assert_eq!(shop.steps("then").await, "1,2");
     assert_eq!(shop.api.scrub("shop").await.unwrap().problems, [""; 0]);
 }

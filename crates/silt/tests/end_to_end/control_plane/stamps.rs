@@ -22,16 +22,28 @@ fn through(last: u32) -> String {
 
 impl Shop {
     /// Commits in quick succession, and checks the times just before and just after each commit.
-    async fn assert_times_are_exact(&self, commits: u32) {
+    /// If an acceptor's clock is wrong and another lags, a time between the two right stamps is
+    /// refused. Such a commit does not count, and there may be `refusals_max` of them.
+    async fn assert_times_are_exact(&self, commits: u32, refusals_max: u32) {
         let session = self.connect("main").await;
         session.execute("insert into steps select count(*) from steps").await;
-        let resolve = async |at| self.api.resolve("shop", "main", at).await.unwrap();
-        for _ in 0..commits {
-            let (head, before) = (resolve(None).await, now());
+        let resolve = async |at| self.api.resolve("shop", "main", at).await;
+        let (mut answered, mut refused) = (0, 0);
+        while answered < commits {
+            let (head, before) = (resolve(None).await.unwrap(), now());
             session.execute("insert into steps select count(*) from steps").await;
             let after = now();
-            assert!(resolve(Some(before)).await <= head, "shows a later commit");
-            assert!(resolve(Some(after)).await > head, "lacks an earlier commit");
+            let found = [resolve(Some(before)).await, resolve(Some(after)).await];
+            assert!(!found[0].as_ref().is_ok_and(|it| *it > head), "shows a later commit");
+            assert!(!found[1].as_ref().is_ok_and(|it| *it <= head), "lacks an earlier commit");
+            match found.into_iter().find(Result::is_err) {
+                None => answered += 1,
+                Some(refusal) => {
+                    refused += 1;
+                    assert!(refused <= refusals_max, "{refusal:?}");
+                    assert_fails(refusal, Invalid, "an acceptor lagged");
+                }
+            }
         }
     }
 
@@ -53,7 +65,7 @@ impl Shop {
 async fn a_host_that_is_a_fifth_of_a_second_behind_makes_no_time_show_a_later_commit() {
     let shop = shop().await;
     shop.set_hosts_clock(-0.2).await;
-    shop.assert_times_are_exact(200).await;
+    shop.assert_times_are_exact(200, 0).await;
 }
 
 #[tokio::test]
@@ -61,7 +73,7 @@ async fn nor_does_one_acceptor_whose_clock_is_off() {
     let shop = shop().await;
     for seconds in [-0.2, 0.2, -MONTH, MONTH] {
         shop.restart_with("acceptor-1", &[("FAKETIME", &format!("{seconds:+}"))]).await;
-        shop.assert_times_are_exact(20).await;
+        shop.assert_times_are_exact(20, 100).await;
     }
 }
 
