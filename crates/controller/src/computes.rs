@@ -99,13 +99,13 @@ impl Computes {
     }
 
     pub async fn writer(&self, timeline: TimelineId) -> Result<Option<Compute>> {
-        Ok(self.rows.get(&Slot::at(timeline, None)).await?.and_then(|slot| slot.current))
+        Ok(self.rows.get(&Slot::of_writers(timeline)).await?.and_then(|slot| slot.current))
     }
 
     /// The lowest position that a writer of `timeline` may still read. A writer that starts later
     /// reads at the head.
     pub async fn lowest_floor(&self, timeline: TimelineId) -> Result<Lsn> {
-        let slot = self.rows.get(&Slot::at(timeline, None)).await?;
+        let slot = self.rows.get(&Slot::of_writers(timeline)).await?;
         let writers = slot.iter().flat_map(Slot::computes);
         let answers = join_all(writers.map(|writer| self.inspect(writer))).await;
         let floors = answers.into_iter().map(|answer| answer.map_or(Lsn::ZERO, |info| info.floor));
@@ -125,7 +125,7 @@ impl Computes {
                 .iter()
                 .flat_map(Slot::computes)
                 .cloned()
-                .partition(|compute| compute.read_only_at().is_some());
+                .partition(|compute| !compute.is_writer());
             let kill = async |writer: &Compute| self.kill(writer).await.map(|()| writer.id);
             (readers, join_all(writers.iter().map(kill)).await)
         };
@@ -150,7 +150,7 @@ impl Computes {
         switched_off: &[NodeName],
     ) -> Result<()> {
         // By its id first, which also bars a start that is still on its way.
-        let slot = self.rows.get(&Slot::at(timeline, None)).await?;
+        let slot = self.rows.get(&Slot::of_writers(timeline)).await?;
         let leased = Vec::from_iter(slot.iter().flat_map(Slot::computes));
         let kill = async |host: NodeName| {
             let client = compute::Client::new(&self.dialer, host).with_timeout(PROMPT_ANSWER);
@@ -330,7 +330,7 @@ impl Computes {
 
 /// Has a writer's timeline remember what is not known of its end.
 async fn note(transaction: &Transaction, compute: &Compute, ending: Ending) -> Result<()> {
-    if compute.pin.is_none()
+    if compute.is_writer()
         && ending != Ending::Harmless
         && let Some(timeline) = transaction.get(&Timeline::at(compute.timeline)).await?
     {
@@ -349,7 +349,7 @@ async fn note(transaction: &Transaction, compute: &Compute, ending: Ending) -> R
 
 /// Removes a compute's rows, if they are still there.
 async fn remove(transaction: &Transaction, compute: &Compute) -> Result<()> {
-    let slot = transaction.get(&Slot::at(compute.timeline.id, compute.read_only_at())).await?;
+    let slot = transaction.get(&Slot::at(compute.timeline.id, compute.mode())).await?;
     let Some(mut slot) = slot.filter(|slot| slot.computes().any(|other| other.id == compute.id))
     else {
         return Ok(());

@@ -126,13 +126,13 @@ impl Service for Controller {
     async fn renew_credentials(&self, caller: &Principal, old: Token) -> Result<Token> {
         caller.require(&[Role::Compute])?;
         let secrets = &self.tokens.secrets;
-        let Principal::Compute { id, lineage, access, .. } = secrets.verify(&old)? else {
+        let Principal::Compute { id, lineage, mode, .. } = secrets.verify(&old)? else {
             return Err(Error::denied("only a compute's credentials are renewed"));
         };
         // Dated before the read that shows the timeline alive.
         let issued_at = self.history.clocks.date_of_issue();
         self.membership(caller, lineage.tenant, lineage.timeline.id).await?;
-        secrets.sign(&Principal::Compute { id, lineage, access, issued_at })
+        secrets.sign(&Principal::Compute { id, lineage, mode, issued_at })
     }
 
     async fn claim_shard(
@@ -212,8 +212,13 @@ impl Service for Controller {
         caller.require(&[Role::Gateway])?;
         let _admitted = self.admission.admit_wake(&login)?;
         self.bootstrap.rollback_guard.check_restore_vouched_for().await?;
-        let occasion =
-            Occasion::Login { gateway, role: &login.role, proven: &proven, at: login.at, stops };
+        let occasion = Occasion::Login {
+            gateway,
+            role: &login.role,
+            proven: &proven,
+            mode: login.mode,
+            stops,
+        };
         let name = &login.branch;
         let wake = self.tenants.with_guess(&login.tenant, |tenant| async move {
             self.waker.wake(BranchPath { tenant: &tenant, name }, occasion).await

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use silt_base::{Error, Lineage, Lsn, Result, Shard, TimelineId, TimelineSpec};
 use silt_layers::TimelineName;
 use silt_wire::protocol::pages::Subject;
-use silt_wire::{Access, Principal, Role};
+use silt_wire::{ComputeMode, Principal, Role};
 
 /// One shard of a lineage that the caller has a right to, and that is well formed.
 ///
@@ -22,14 +22,14 @@ pub(crate) struct Target {
 impl Target {
     /// For a call that reads at or before `at`.
     pub fn to_read(caller: &Principal, subject: Subject, at: Lsn) -> Result<Self> {
-        let Principal::Compute { lineage, access, .. } = caller else {
+        let Principal::Compute { lineage, mode, .. } = caller else {
             return Self::to_manage(caller, subject);
         };
         if subject.lineage.is_some() {
             return Err(Error::denied("a compute may read only the timeline in its credentials"));
         }
-        match access {
-            Access::ReadAt(last) if at > *last => {
+        match mode {
+            ComputeMode::ReadAt(last) if at > *last => {
                 Err(Error::denied(format_args!("these credentials end at {last}")))
             }
             _ => {
@@ -115,16 +115,16 @@ mod tests {
         })
     }
 
-    fn compute(access: Access) -> Principal {
+    fn compute(mode: ComputeMode) -> Principal {
         let (lineage, issued_at) = (lineage(&[30, 20, 20, 10]), std::time::SystemTime::now());
-        Principal::Compute { id: ComputeId(1), lineage, access, issued_at }
+        Principal::Compute { id: ComputeId(1), lineage, mode, issued_at }
     }
 
     const OWN: Subject = Subject { lineage: None, shard: 0 };
 
     #[test]
     fn a_position_belongs_to_the_timeline_that_wrote_it() {
-        let target = Target::to_read(&compute(Access::Write), OWN, Lsn::MAX).unwrap();
+        let target = Target::to_read(&compute(ComputeMode::Writer), OWN, Lsn::MAX).unwrap();
         let holder = |at| target.holder_of(Lsn(at)).map(|spec| spec.id.0).map_err(|e| e.kind());
         assert_eq!([31, 30, 21, 20, 11, 10].map(holder), [0, 1, 1, 3, 3, 3].map(Ok));
         assert_eq!(holder(9), Err(ErrorKind::NotKept));
@@ -134,7 +134,8 @@ mod tests {
     fn callers_reach_only_what_their_credentials_name() {
         let refusal = |result: Result<Target>| result.unwrap_err().kind();
         let other = || Subject { lineage: Some(lineage(&[10])), shard: 0 };
-        let (writer, reader) = (compute(Access::Write), compute(Access::ReadAt(Lsn(35))));
+        let (writer, reader) =
+            (compute(ComputeMode::Writer), compute(ComputeMode::ReadAt(Lsn(35))));
         Target::to_read(&reader, OWN, Lsn(35)).unwrap();
         assert_eq!(refusal(Target::to_read(&reader, OWN, Lsn(36))), ErrorKind::Denied);
         assert_eq!(refusal(Target::to_read(&writer, other(), Lsn(15))), ErrorKind::Denied);

@@ -271,7 +271,7 @@ impl Service for PageServer {
 
     async fn ingested(&self, caller: &Principal, subject: Subject) -> Result<Option<Lsn>> {
         let target = match caller {
-            Principal::Compute { access: silt_wire::Access::Write, .. } => {
+            Principal::Compute { mode: silt_wire::ComputeMode::Writer, .. } => {
                 Target::to_read(caller, subject, Lsn::MAX)?
             }
             _ => Target::to_manage(caller, subject)?,

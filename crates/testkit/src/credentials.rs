@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use silt_base::{ComputeId, Lineage};
 use silt_wire::protocol::{control, pages};
-use silt_wire::{Access, Dialer, Directory, NodeEntry, Principal, Role, Secrets, Token};
+use silt_wire::{ComputeMode, Dialer, Directory, NodeEntry, Principal, Role, Secrets, Token};
 
 use crate::Cluster;
 
@@ -33,9 +33,9 @@ impl Credentials {
 
     pub async fn of_writer(cluster: &Cluster, tenant: &str) -> Self {
         let Self { dialer, lineage, .. } = Self::of_controller(cluster, tenant).await;
-        let (id, access) = (ComputeId::generate(), Access::Write);
+        let (id, mode) = (ComputeId::generate(), ComputeMode::Writer);
         let issued_at = std::time::SystemTime::now();
-        let compute = Principal::Compute { id, lineage: lineage.clone(), access, issued_at };
+        let compute = Principal::Compute { id, lineage: lineage.clone(), mode, issued_at };
         let token = secrets(cluster, Role::Controller).sign(&compute).unwrap();
         Self { dialer: dialer.with_token(token.clone()), lineage, token }
     }

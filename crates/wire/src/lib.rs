@@ -13,6 +13,7 @@ mod directory;
 pub mod drain;
 pub mod health;
 pub mod http;
+pub mod mode;
 mod node;
 mod processors;
 pub mod protocol;
@@ -22,6 +23,7 @@ pub mod transport;
 
 pub use controllers::Controllers;
 pub use directory::{Directory, NodeEntry, Role};
+pub use mode::ComputeMode;
 pub use node::{Node, NodeOptions, accept_patiently};
-pub use security::{Access, Principal, Secrets, Token};
+pub use security::{Principal, Secrets, Token};
 pub use transport::{Dialer, Incoming, Protocol, Receiver, Sender, Stream, channel};

@@ -11,7 +11,7 @@ use silt_base::{
 use silt_wire::security::ClusterSecrets;
 use silt_wire::transport::read_message;
 use silt_wire::{
-    Access, Dialer, Directory, Node, NodeEntry, NodeOptions, Principal, Protocol, Role, Token,
+    ComputeMode, Dialer, Directory, Node, NodeEntry, NodeOptions, Principal, Protocol, Role, Token,
 };
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -167,7 +167,7 @@ async fn a_stranger_may_not_send_a_long_greeting_but_a_deep_lineage_gets_in() {
     let compute = Principal::Compute {
         id: ComputeId::generate(),
         lineage: Arc::new(lineage),
-        access: Access::Write,
+        mode: ComputeMode::Writer,
         issued_at: SystemTime::now(),
     };
     let (name, foreign) = (fixture.server.name(), ClusterSecrets::generate(&[]).unwrap());

@@ -3,7 +3,7 @@
 use silt_base::{Error, Lsn, Member, Result, Term};
 use silt_consensus::{Action, Intent, TermHistory};
 use silt_wire::protocol::log::Envelope;
-use silt_wire::{Access, Principal, Role};
+use silt_wire::{ComputeMode, Principal, Role};
 
 use crate::store::{LogId, Store};
 
@@ -24,9 +24,9 @@ pub fn check_step(caller: &Principal, envelope: &Envelope) -> Result<()> {
         Principal::Node(Role::Controller) => true,
         // They settle and repair logs.
         Principal::Node(Role::Acceptor | Role::PageServer) => !ends_the_log && !request.from_writer,
-        Principal::Compute { lineage, access, .. } => {
+        Principal::Compute { lineage, mode, .. } => {
             let is_own = (lineage.tenant, lineage.timeline.id) == (*tenant, *timeline);
-            let may_write = *access == Access::Write
+            let may_write = *mode == ComputeMode::Writer
                 && !ends_the_log
                 && request.start == lineage.timeline.start
                 && leaves_room_for_fencing(&request.action);
@@ -78,14 +78,14 @@ pub fn check_history(store: &Store, peer: Member) -> Result<()> {
 
 /// How much of a timeline's log `caller` may read.
 pub fn readable_up_to(caller: &Principal, id: LogId) -> Result<Lsn> {
-    let Principal::Compute { lineage, access, .. } = caller else {
+    let Principal::Compute { lineage, mode, .. } = caller else {
         return caller
             .require(&[Role::PageServer, Role::Acceptor, Role::Controller])
             .map(|()| Lsn::MAX);
     };
-    let mut limit = match *access {
-        Access::Write => Lsn::MAX,
-        Access::ReadAt(position) => position,
+    let mut limit = match *mode {
+        ComputeMode::Writer => Lsn::MAX,
+        ComputeMode::ReadAt(position) => position,
     };
     for timeline in lineage.chain().filter(|_| lineage.tenant == id.tenant) {
         if timeline.id == id.timeline {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use silt_base::{ErrorKind, Term};
 use silt_consensus::{Action, DiskWatermark, Epoch, Intent};
 use silt_wire::protocol::log::{self, Envelope};
-use silt_wire::{Access, Principal, Role, channel};
+use silt_wire::{ComputeMode, Principal, Role, channel};
 
 use crate::group::{Group, START, Timeline, name, until};
 
@@ -19,8 +19,8 @@ async fn a_compute_reaches_its_own_timeline_and_its_parent_up_to_the_fork() {
     until("it has it all", async || group.serves_all(0, &parent).await).await;
     (child.tenant, child.spec.start) = (parent.tenant, START + 100);
 
-    let [writer, reader] = [Access::Write, Access::ReadAt(START + 100)]
-        .map(|access| child.compute(vec![parent.spec.clone()], access, Duration::ZERO));
+    let [writer, reader] = [ComputeMode::Writer, ComputeMode::ReadAt(START + 100)]
+        .map(|mode| child.compute(vec![parent.spec.clone()], mode, Duration::ZERO));
     let (gateway, user) = (
         Principal::Node(Role::Gateway),
         Principal::Api { id: silt_base::TokenId::FIRST, tenant: None },

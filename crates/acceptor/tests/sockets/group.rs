@@ -16,7 +16,7 @@ use silt_consensus::{Action, Outcome, Reply, Request, Status, TermHistory};
 use silt_log_client::{Acceptors, Log, Writer, WriterOptions};
 use silt_wire::protocol::log::{self, Envelope};
 use silt_wire::security::ClusterSecrets;
-use silt_wire::{Access, Dialer, Node, NodeEntry, NodeOptions, Principal, Role, Secrets};
+use silt_wire::{ComputeMode, Dialer, Node, NodeEntry, NodeOptions, Principal, Role, Secrets};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
@@ -355,7 +355,7 @@ impl Timeline {
     pub fn compute(
         &self,
         ancestors: Vec<TimelineSpec>,
-        access: Access,
+        mode: ComputeMode,
         age: Duration,
     ) -> Principal {
         let (tenant, timeline) = (self.tenant, self.spec.clone());
@@ -368,7 +368,7 @@ impl Timeline {
             postgres: PostgresVersion::V15,
         };
         let (id, lineage) = (ComputeId::generate(), Arc::new(lineage));
-        Principal::Compute { id, lineage, access, issued_at: SystemTime::now() - age }
+        Principal::Compute { id, lineage, mode, issued_at: SystemTime::now() - age }
     }
 
     pub async fn elect(&self) -> Writer {

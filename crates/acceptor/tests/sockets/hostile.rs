@@ -7,7 +7,7 @@ use silt_base::{Generation, Lsn, Membership, Term};
 use silt_consensus::{Action, Backpressure, DiskWatermark, Intent, Outcome, Reply, TermHistory};
 use silt_log_client::Acceptors;
 use silt_wire::protocol::log::{self, Envelope};
-use silt_wire::{Access, Dialer, Principal, Role, channel};
+use silt_wire::{ComputeMode, Dialer, Principal, Role, channel};
 
 use crate::group::{Group, START, Timeline, name, until};
 
@@ -16,7 +16,7 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// Dials as the writer of `timeline`, with credentials of the given age.
 fn writer_of(group: &Group, timeline: &Timeline, age: Duration) -> Dialer {
-    group.dialer_of(&timeline.compute(Vec::new(), Access::Write, age))
+    group.dialer_of(&timeline.compute(Vec::new(), ComputeMode::Writer, age))
 }
 
 /// Sends `action` to every member, changed by `forge`, and returns how many took it.

@@ -8,7 +8,7 @@ use silt_base::{ComputeId, Error, Lineage, Lsn, Result};
 use silt_log_client::Acceptors;
 use silt_page_client::{PageClient, Routes, Servers};
 use silt_wire::protocol::{control, pages};
-use silt_wire::{Access, Dialer, Directory, NodeEntry, Principal, Role, Secrets};
+use silt_wire::{ComputeMode, Dialer, Directory, NodeEntry, Principal, Role, Secrets};
 
 use super::Branch;
 
@@ -55,7 +55,7 @@ impl Insider {
         let token = self.secrets.sign(&Principal::Compute {
             id,
             lineage,
-            access: Access::Write,
+            mode: ComputeMode::Writer,
             issued_at: std::time::SystemTime::now(),
         })?;
         let servers = Servers::new(self.dialer.with_token(token));

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use silt_base::{ComputeId, Error, Result, TenantId, TimelineId};
 use silt_consensus::ClaimHolder;
 use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec, ServerLog};
-use silt_wire::{Access, Principal, Role};
+use silt_wire::{ComputeMode, Principal, Role};
 
 use super::Host;
 use super::roster::Entry;
@@ -19,7 +19,7 @@ pub(super) struct Calls(pub(super) Arc<Host>);
 impl compute::Service for Calls {
     async fn start(&self, caller: &Principal, spec: ComputeSpec) -> Result<ComputeInfo> {
         caller.require(&[Role::Controller])?;
-        let writes = (spec.access == Access::Write).then_some(spec.lineage.timeline.id);
+        let writes = (spec.mode == ComputeMode::Writer).then_some(spec.lineage.timeline.id);
         let (entry, is_new) = self.0.roster.lock().enrol(spec.id, writes)?;
         entry.admits_clients.fetch_or(!spec.awaits_announcement, Relaxed);
         if is_new {

@@ -8,13 +8,14 @@ use silt_consensus::{Candidacy, ClaimHolder};
 use silt_log_client::{Acceptors, Log, Writer, WriterOptions};
 use silt_wire::protocol::compute::ComputeSpec;
 use silt_wire::transport::lanes::Lanes;
-use silt_wire::{Access, Dialer};
+use silt_wire::{ComputeMode, Dialer};
 use tokio::time::{sleep, timeout};
 
 use crate::options::Options;
 
 const ROOM_CHECK: Duration = Duration::from_millis(250);
 
+/// What has come of a compute's [`ComputeMode`], once it has asked the acceptors.
 pub enum Role {
     Writer(Writer),
     /// Shows one LSN, whatever comes after it.
@@ -38,8 +39,9 @@ impl Role {
         options: &Options,
         lanes: &Arc<Lanes>,
     ) -> Result<(Self, Lsn)> {
-        if let Access::ReadAt(position) = spec.access {
-            return Ok((Self::Reader, position));
+        match spec.mode {
+            ComputeMode::ReadAt(position) => return Ok((Self::Reader, position)),
+            ComputeMode::Writer => {}
         }
         let log = Acceptors::new(dialer).log(spec.lineage.tenant, &spec.lineage.timeline);
         let log = log.with_lanes(lanes.clone());

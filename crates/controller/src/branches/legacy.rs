@@ -4,57 +4,24 @@
 //! timeline the election sees to that. A reset, a restore, a rescue and an undelete continue the
 //! branch on another timeline, and must check here.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use silt_base::{BootId, Error, ErrorKind, NodeName, Result, Term};
-use silt_consensus::Claim;
+use silt_base::{BootId, Error, ErrorKind, NodeName, Result};
 use silt_log_client::{Head, Log};
 
 use super::Branches;
 use super::change::discard;
 use crate::history;
 use crate::rows::{
-    AuditEntry, Branch, Change, Compute, DeletedBranch, Disposability, Key, Row, Timeline,
-    TimelineRef, Transaction,
+    AuditEntry, Branch, Change, DeletedBranch, Disposability, Key, Row, Timeline, TimelineRef,
+    Transaction,
 };
 
 const POLLS_AT_ONCE: usize = 32;
 const PROMPT_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Branches {
-    /// Ends the sole writer before `successor`, if it has not let go, and returns its claim's term.
-    pub(super) async fn clear_way_for(
-        &self,
-        successor: &Compute,
-        timeline: &Timeline,
-    ) -> Result<Term> {
-        let claim = self.history.log(timeline).known_claim().await;
-        let Some(claim) = claim.filter(|claim| claim.holder.compute != successor.id) else {
-            return Ok(Term(0));
-        };
-        // A start that was held up must not end the writer that has come after it.
-        if self.computes.writer(timeline.id).await?.is_none_or(|it| it.id != successor.id) {
-            return Ok(Term(0));
-        }
-        self.computes.end_holder(&claim).await.map(|()| claim.term)
-    }
-
-    /// Makes room for a successor of a compute whose host does not answer. A sole writer can have
-    /// none, and its run may still go on. So it keeps its lease, and its claim is returned.
-    pub(super) async fn end_lease_unheard(&self, compute: &Compute) -> Result<Option<Arc<Claim>>> {
-        if compute.is_for_a_run
-            && let Some(timeline) = self.rows.get(&Timeline::at(compute.timeline)).await?
-            && let Some(claim) = Box::pin(self.history.log(&timeline).known_claim()).await
-            && claim.holder.compute == compute.id
-            && !self.computes.is_declared_off(claim.holder).await?
-        {
-            return Ok(Some(claim));
-        }
-        self.computes.record_lost(compute).await.map(|()| None)
-    }
-
     /// Keeps a change from being recorded that [`Self::end_sole_writer`] would hold up.
     pub(super) async fn check_replaceable(
         &self,

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use silt_base::{Error, Lsn, NodeName, Result};
-use silt_wire::Node;
+use silt_api::FIRST_BRANCH;
+use silt_base::{Error, NodeName, Result};
 use silt_wire::protocol::control::{Login, Password};
+use silt_wire::{ComputeMode, Node};
 
 use crate::cluster::{Nodes, hosts};
-use crate::rows::{Branch, Tenant};
+use crate::rows::{Branch, Sanitized, Tenant};
 
 const PASSWORD_BYTES: usize = 16;
 /// Without it, libpq waits for minutes for a gateway that has lost power, and for ever for one that
@@ -23,6 +24,31 @@ const ATTEMPTS: usize = 6;
 const TLS_SETTINGS: &str = "sslmode=require&channel_binding=require";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-').remove(b'.');
 
+/// Which rights a compute gives the roles that log in to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LoginPolicy {
+    /// `app` is to be a superuser, and the branch's ordinary password opens other superusers too.
+    pub has_superuser: bool,
+    /// `app` may not log in while it is a superuser.
+    pub is_app_ordinary: bool,
+}
+
+impl LoginPolicy {
+    pub fn of(tenant: &Tenant, branch: &Branch, mode: ComputeMode) -> Self {
+        // On a `main` that nobody took back, a superuser's rights have not been taken away since an
+        // operator gave them, and production may depend on them.
+        let is_present_main = branch.name == FIRST_BRANCH
+            && (branch.parent.is_none() || branch.has_superuser)
+            && branch.rewinds == branch.rescues
+            && mode == ComputeMode::Writer;
+        let has_superuser = branch.grants_superuser();
+        let is_app_ordinary =
+            !is_present_main && !has_superuser && tenant.policy.sanitized != Sanitized::Never;
+        Self { has_superuser, is_app_ordinary }
+    }
+}
+
+/// Derives passwords, and writes URLs.
 pub struct Logins {
     pub node: Node,
     pub nodes: Arc<Nodes>,
@@ -34,10 +60,13 @@ impl Logins {
     ///
     /// Each position has another two, which open nothing else. They go with the timeline, because
     /// after a reset or a restore the same position can hold other data.
-    pub fn password(&self, branch: &Branch, role: &str, at: Option<Lsn>) -> Result<Password> {
+    pub fn password(&self, branch: &Branch, role: &str, mode: ComputeMode) -> Result<Password> {
         let kind = if role == Login::ADMIN_ROLE { Login::ADMIN_ROLE } else { Login::OWNER_ROLE };
         let timeline = branch.origin_of(branch.timeline);
-        let view = at.map_or_else(String::new, |at| format!("/{timeline}/{at}"));
+        let view = match mode {
+            ComputeMode::Writer => String::new(),
+            ComputeMode::ReadAt(at) => format!("/{timeline}/{at}"),
+        };
         let purpose = format!("password/{kind}/{:032x}{view}", branch.salt);
         let secret = self.node.secrets().derive(purpose.as_bytes())?;
         Ok(Password(hex::encode(&secret[..PASSWORD_BYTES])))
@@ -48,9 +77,9 @@ impl Logins {
         tenant: &Tenant,
         branch: &Branch,
         role: &str,
-        at: Option<Lsn>,
+        mode: ComputeMode,
     ) -> Result<String> {
-        self.url_beside(None, tenant, branch, role, at)
+        self.url_beside(None, tenant, branch, role, mode)
     }
 
     /// A URL that names the gateway on the machine of `host`, if there is one.
@@ -60,15 +89,15 @@ impl Logins {
         tenant: &Tenant,
         branch: &Branch,
         role: &str,
-        at: Option<Lsn>,
+        mode: ComputeMode,
     ) -> Result<String> {
         let login = Login {
             role: role.into(),
             tenant: tenant.facts.name.clone(),
             branch: branch.name.clone(),
-            at,
+            mode,
         };
-        let Password(password) = self.password(branch, role, at)?;
+        let Password(password) = self.password(branch, role, mode)?;
         let (gateways, database) =
             (self.gateways(branch, host)?, utf8_percent_encode(&tenant.database, ESCAPED));
         let tls = self.node.tls().map(|_| TLS_SETTINGS);

@@ -1,4 +1,4 @@
-//! Branches: creating, finding and waking them, and their URLs.
+//! Branches: forking, finding and waking them, and their URLs.
 
 mod change;
 mod delete;
@@ -17,12 +17,10 @@ mod unlogged;
 mod wake;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use silt_api::{
-    At, BRANCH_NAME_LENGTH_MAX, CreateBranch, FIRST_BRANCH, Timestamp, check_branch_name,
-};
-use silt_base::{Error, Result, TimelineId, planted};
+use silt_api::{BRANCH_NAME_LENGTH_MAX, Timestamp};
+use silt_base::{Error, Result, TimelineId};
 
 pub use self::change::record_rescue;
 pub use self::logins::Logins;
@@ -31,15 +29,10 @@ pub use self::wake::{Announcements, Occasion, Waker};
 use crate::cluster::Nodes;
 use crate::computes::Computes;
 use crate::history::{self, History};
-use crate::metrics::METRICS;
 use crate::rows::{
-    AuditEntry, Branch, BranchId, Caller, Disposability, Eras, PreviousHistory, Receipt, RequestId,
-    Row, Rows, Safeguards, Task, Tenant, Timeline, Transaction, Work,
+    AuditEntry, Branch, BranchId, Caller, Disposability, Eras, Receipt, RequestId, Row, Rows,
+    Safeguards, Task, Tenant, Timeline, Transaction, Work,
 };
-
-const LABEL_LENGTH_MAX: usize = 200;
-/// `silt run` gives its fork no more than this at a time.
-const RUN_TIME_TO_LIVE_MAX: Duration = Duration::from_hours(1);
 
 /// A branch as a request names it, in a tenant that the caller was found to reach.
 #[derive(Clone, Copy)]
@@ -142,110 +135,6 @@ impl Branches {
         Ok(open.await?.1)
     }
 
-    #[cfg(test)]
-    pub async fn create(
-        &self,
-        tenant: &Tenant,
-        wanted: &CreateBranch,
-        request: RequestId,
-    ) -> Result<Branch> {
-        Ok(self.create_with(tenant, wanted, request, |_, _| None::<()>).await?.0)
-    }
-
-    /// Forks a branch in one transaction. No other node hears of it.
-    ///
-    /// `also` may add to that transaction, given the new timeline. Its result comes back unless the
-    /// request is a repeat.
-    pub async fn create_with<T>(
-        &self,
-        tenant: &Tenant,
-        wanted: &CreateBranch,
-        request: RequestId,
-        also: impl Fn(&Transaction, Timeline) -> Option<T>,
-    ) -> Result<(Branch, Option<T>)> {
-        let began = Instant::now();
-        check_branch_name(&wanted.name)?;
-        if wanted.label.as_ref().is_some_and(|label| label.chars().count() > LABEL_LENGTH_MAX) {
-            return Err(Error::invalid(format_args!(
-                "a label has at most {LABEL_LENGTH_MAX} letters"
-            )));
-        }
-        let path = BranchPath { tenant, name: &wanted.name };
-        let from = BranchPath { tenant, name: wanted.from.as_deref().unwrap_or(FIRST_BRANCH) };
-        let (rows, also) = (self.rows.speculative(), &also);
-        let create = rows.transact(|transaction| async move {
-            let key = path.key();
-            Receipt::expect_none(&transaction, request);
-            transaction.expect_absent(path.key());
-            let (tenant, receipt, existing, ()) = tokio::try_join!(
-                request.caller.reconfirm(&transaction, tenant),
-                Receipt::find(&transaction, request),
-                transaction.get(&key),
-                transaction.prefetch(from.key()),
-            )?;
-            match (receipt, existing) {
-                (Some(receipt), named) => {
-                    let named = named.ok_or_else(|| path.not_found())?;
-                    return Ok((path.check_same(&receipt, named)?, None, None, None));
-                }
-                (None, Some(_)) => return Err(taken(path)),
-                (None, None) => {}
-            }
-            tenant.check_room_to_write(false)?;
-            let grant = self.quota.grant(&tenant, request.caller).await?;
-            let (parent, timeline) = Box::pin(self.open_at(&transaction, from, wanted.at)).await?;
-            let fork = self.fork_point(&transaction, request.caller, &parent, &timeline, wanted.at);
-            let (point, mut eras) = Box::pin(fork).await?;
-            parent.check_may_become(path.name)?;
-            let now = Box::pin(self.history.clocks.now()).await?;
-            // A reset refuses the times from here on, so this must not be too late.
-            let created_at = now.earliest();
-            let moment = match wanted.at {
-                None => Some(created_at),
-                Some(At::Time(time)) => Some(time),
-                Some(At::Position(_)) => point.saved_at.map(|time| time.min(created_at)),
-            };
-            // A fork of the past leaves out what its parent has done since.
-            if wanted.at.is_some() {
-                let previous_history = PreviousHistory::of(&parent, &timeline);
-                eras.end(point.position, Some(previous_history), now);
-            }
-            let child = history::add_fork(&transaction, &point);
-            eras.inherit(&transaction, &child);
-            let mut branch = Branch {
-                label: wanted.label.clone(),
-                has_superuser: parent.grants_superuser()
-                    || tenant.policy.fork_superuser && path.name != FIRST_BRANCH,
-                moment: moment.unwrap_or(created_at).max(tenant.created_at),
-                parent: Some((parent.id, parent.name)),
-                expires_at: wanted.ttl_seconds.map(|ttl| now.own + Duration::from_secs(ttl)),
-                time_to_live: wanted.ttl_seconds.map(Duration::from_secs),
-                dated_early_by: now.cluster.since(created_at),
-                ..new_branch(&wanted.name, &child, created_at)
-            };
-            if wanted.disposable && planted::is_on("forks-are-disposable") {
-                branch.disposability = Disposability::Disposable;
-            }
-            branch.safeguards.is_by_forks_only = request.caller.is_forks_only;
-            branch.safeguards.made_by = request.caller.source.and(Some(request.caller.token));
-            put_branch(&transaction, &branch);
-            transaction.put(&Receipt::about(request, branch.id));
-            let detail = format_args!("from {} at {}", from.name, point.position);
-            path.audit(request, "branch.create").with_detail(detail).record(&transaction);
-            // Has the row remembered, for the wake or the deletion that follows.
-            transaction.expect_absent(child.key());
-            let undated = moment.is_none().then_some(point);
-            Ok((branch, also(&transaction, child), undated, Some(grant)))
-        });
-        let (branch, added, undated, _grant) = create.await?;
-        // A run's fork is soon dropped, and that is slower once its row has changed.
-        if let Some(point) = undated.filter(|_| !is_for_a_run(wanted)) {
-            self.fill_in_moment(&branch, point);
-        }
-        METRICS.fork_seconds.observe(began.elapsed().as_secs_f64());
-        Ok((branch, added))
-    }
-
     /// The branch and its timeline. `transaction` then commits only while both are as they are now,
     /// and the tenant is not being deleted.
     pub async fn open(
@@ -316,11 +205,6 @@ pub fn new_branch(name: &str, timeline: &Timeline, created_at: Timestamp) -> Bra
         rescues: 0,
         stops: 0,
     }
-}
-
-/// Whether the fork is used at once, and not for long.
-fn is_for_a_run(wanted: &CreateBranch) -> bool {
-    wanted.start && wanted.ttl_seconds.is_some_and(|it| it <= RUN_TIME_TO_LIVE_MAX.as_secs())
 }
 
 /// Such as `main-before-20270104T100000.250Z`.

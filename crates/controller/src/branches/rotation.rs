@@ -25,7 +25,7 @@ impl Branches {
                 return Ok((branch, ids.map(str::parse).collect::<Result<_>>()?, None));
             }
             // The list is whole: a new writer changes its slot, and a new reader the branch's row.
-            transaction.prefetch(Slot::at(branch.timeline, None)).await?;
+            transaction.prefetch(Slot::of_writers(branch.timeline)).await?;
             let slots = self.rows.all(Slot::of(branch.timeline)).await?;
             let old = Vec::from_iter(slots.iter().flat_map(Slot::computes).map(|it| it.id));
             let task = Work::EndSessions(branch.timeline_ref(), old.clone()).backstop();

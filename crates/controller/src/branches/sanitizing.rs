@@ -4,12 +4,12 @@
 //! bring it back. All of them still succeed, and an operator's URL still opens the result.
 
 use futures::future::join_all;
-use silt_api::{FIRST_BRANCH, SanitizedBranch};
-use silt_base::{Error, Lsn, Result, TimelineId};
+use silt_api::SanitizedBranch;
+use silt_base::{Error, Result, TimelineId};
+use silt_wire::ComputeMode;
 use silt_wire::protocol::control::Login;
 
 use super::{BranchPath, Branches};
-use crate::history;
 use crate::rows::{
     Branch, Compute, DeletedBranch, Key, Receipt, RequestId, Sanitized, Sanitizing, Tenant,
     Timeline, TimelineRef, Transaction,
@@ -78,7 +78,7 @@ impl Branches {
     pub async fn stop_unsanitized(&self, tenant: &Tenant) -> Result<()> {
         let stop =
             async |compute: &Compute| match self.rows.get(&Timeline::at(compute.timeline)).await? {
-                Some(timeline) if timeline.is_sanitized(compute.read_only_at()) => Ok(()),
+                Some(timeline) if timeline.is_sanitized(compute.mode().read_only_at()) => Ok(()),
                 _ => self.computes.stop(compute, false).await,
             };
         let computes = self.rows.all(Key::<Compute>::all()).await?;
@@ -95,37 +95,28 @@ pub(super) async fn close(transaction: &Transaction, branch: &Branch) -> Result<
     Ok(())
 }
 
-/// Whether a compute must refuse `app` if that is a superuser. On a `main` that nobody took back, such
-/// rights have not been taken away since an operator gave them, and production may depend on them.
-pub(super) fn is_app_ordinary(tenant: &Tenant, branch: &Branch, is_read_only: bool) -> bool {
-    let is_present = branch.name == FIRST_BRANCH
-        && (branch.parent.is_none() || branch.has_superuser)
-        && branch.rewinds == branch.rescues
-        && !is_read_only;
-    !is_present && !branch.grants_superuser() && tenant.policy.sanitized != Sanitized::Never
-}
-
-/// Fails if `role` may not open `branch`, read-only if `at` is given. `transaction` has read `tenant`.
-pub(super) async fn check_login(
-    transaction: &Transaction,
+/// Fails if `role` may not open `branch`, whose timeline this is, in `mode`.
+pub(super) fn check_login(
     tenant: &Tenant,
     branch: &Branch,
+    timeline: &Timeline,
     role: &str,
-    at: Option<Lsn>,
-) -> Result<Result<()>> {
+    mode: ComputeMode,
+) -> Result<()> {
+    let at = mode.read_only_at();
     if tenant.policy.sanitized != Sanitized::InPart
         || role == Login::ADMIN_ROLE
-        || history::row_of(transaction, branch.timeline_ref()).await?.is_sanitized(at)
+        || timeline.is_sanitized(at)
     {
-        return Ok(Ok(()));
+        return Ok(());
     }
     let (tenant, branch) = (&tenant.facts.name, &branch.name);
     let (state, cure) = match at {
         None => (format!("{tenant}/{branch}"), format!("--branch {branch}`")),
         Some(at) => (format!("{tenant}/{branch} at {at}"), "--branch FORK` on a fork of it".into()),
     };
-    Ok(Err(Error::conflict(format_args!(
+    Err(Error::conflict(format_args!(
         "{state} is from before the tenant was sanitized, so only `silt url --admin` opens it: \
          have an operator run `silt tenant sanitize {tenant} {cure}"
-    ))))
+    )))
 }

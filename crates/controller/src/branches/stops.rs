@@ -29,7 +29,7 @@ impl Branches {
                 _ => self.settled(&transaction, path).await?,
             };
             request.caller.require_access(&branch)?;
-            transaction.prefetch(Slot::at(branch.timeline, None)).await?;
+            transaction.prefetch(Slot::of_writers(branch.timeline)).await?;
             let slots = self.rows.all(Slot::of(branch.timeline)).await?;
             let (timeline, is_changing) = (branch.timeline_ref(), branch.change.is_some());
             transaction.touch(&Branch { stops: branch.stops.wrapping_add(1), ..branch });
@@ -42,7 +42,7 @@ impl Branches {
         // Whoever asked for the change must hear of the loss too.
         if is_changing {
             for writer in slots.iter().flat_map(Slot::computes) {
-                if writer.pin.is_none() {
+                if writer.is_writer() {
                     self.computes.record_doubt(writer).await?;
                 }
             }

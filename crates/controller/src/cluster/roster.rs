@@ -232,6 +232,11 @@ impl Roster {
         self.nodes.entry(name).and_modify(|node| node.placed += 1);
     }
 
+    /// Undoes [`Self::count_placed`], for work that did not come about.
+    pub fn take_back_placed(&mut self, name: NodeName) {
+        self.nodes.entry(name).and_modify(|node| node.placed = node.placed.saturating_sub(1));
+    }
+
     /// Whether `me` should do the background work. Two may think so for a while, which is safe.
     pub fn is_leader(&self, me: NodeName) -> bool {
         let fit = |node: &&Known| self.may_lead(node) && !self.reaches_fewer_hosts(node);

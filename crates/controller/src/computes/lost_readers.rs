@@ -20,7 +20,7 @@ impl Computes {
         lost: &Compute,
     ) -> Result<()> {
         let reader = LostReader { id: lost.id, host: lost.host };
-        if lost.pin.is_some()
+        if !lost.is_writer()
             && let Some(mut timeline) = transaction.get(&Timeline::at(lost.timeline)).await?
             && !timeline.lost_readers.contains(&reader)
         {

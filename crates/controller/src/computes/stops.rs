@@ -108,7 +108,7 @@ impl Computes {
     }
 
     async fn stop_and_tell_loss(&self, compute: &Compute, kill: bool) -> Result<Unlogged> {
-        let unless_saved = |is_saved: bool| match is_saved || compute.pin.is_some() {
+        let unless_saved = |is_saved: bool| match is_saved || !compute.is_writer() {
             true => Unlogged::Saved,
             false => Unlogged::InDoubt,
         };
@@ -167,7 +167,7 @@ impl Computes {
     /// Ends the lease of a compute that its host says is over. Returns whether its end was clean.
     pub async fn record_over(&self, compute: &Compute) -> Result<bool> {
         let host = self.host(compute).with_timeout(PROMPT_ANSWER);
-        match compute.pin.is_some() || host.has_kept_unlogged_data(compute.id).await == Ok(true) {
+        match !compute.is_writer() || host.has_kept_unlogged_data(compute.id).await == Ok(true) {
             true => self.end_lease(compute, Ending::Clean).await.map(|()| true),
             false => self.record_vanished(compute).await.map(|()| false),
         }

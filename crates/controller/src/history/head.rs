@@ -62,7 +62,7 @@ impl History {
     /// A writer is recorded before it is elected. So if no host runs one that the catalog shows now,
     /// the one that `head` has seen is over, or is meant to be.
     async fn complete(&self, timeline: &Timeline, log: &Log, head: Head) -> Result<Head> {
-        let slot = self.rows.get(&Slot::at(timeline.id, None)).await?;
+        let slot = self.rows.get(&Slot::of_writers(timeline.id)).await?;
         let writers =
             slot.map_or(Vec::new(), |it| [it.deposed, Vec::from_iter(it.current)].concat());
         for writer in writers.iter().rev() {

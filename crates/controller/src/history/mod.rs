@@ -19,7 +19,7 @@ pub use ancestry::Ancestry;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 pub use pages::Pages;
-pub use pins::{add_fork, release_pin};
+pub use pins::{add_fork, put_fork, release_pin};
 use quick_cache::sync::Cache;
 use silt_api::{At, Timestamp};
 use silt_base::{Error, ErrorKind, Lsn, Result, Shard, Term, TimelineId, planted};

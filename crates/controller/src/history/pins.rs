@@ -17,9 +17,15 @@ const RELEASES_GATHERED_FOR: Duration = Duration::from_secs(2);
 /// other, and each conflicts with a rise of its horizon.
 pub fn add_fork(transaction: &Transaction, point: &Point) -> Timeline {
     let child = point.timeline.child(point.position);
-    transaction.put(&child);
-    transaction.put(&point.pin(Holder(child.id.0)));
+    put_fork(transaction, point, &child);
     child
+}
+
+/// Like [`add_fork`], for a `child` of `point` that has been planned already.
+pub fn put_fork(transaction: &Transaction, point: &Point, child: &Timeline) {
+    assert_eq!((child.parent, child.start), (Some(point.timeline.id), point.position));
+    transaction.put(child);
+    transaction.put(&point.pin(Holder(child.id.0)));
 }
 
 pub async fn release_pin(transaction: &Transaction, tenant: TenantId, pin: Pin) -> Result<()> {

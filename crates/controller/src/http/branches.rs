@@ -10,6 +10,7 @@ use silt_api::{
     UrlQuery,
 };
 use silt_base::Error;
+use silt_wire::ComputeMode;
 use silt_wire::protocol::control::Login;
 use utoipa_axum::routes;
 
@@ -59,12 +60,25 @@ async fn create_branch(
     let create = on.run(controller, wanted, |tenant, request| async move {
         let start = || {
             let (role, branch) = (Login::OWNER_ROLE.into(), wanted.name.clone());
-            let login = Login { role, tenant: tenant.facts.name.clone(), branch, at: None };
+            let login = Login {
+                role,
+                tenant: tenant.facts.name.clone(),
+                branch,
+                mode: ComputeMode::Writer,
+            };
             controller.admission.admit_wake(&login).ok()
         };
         let place = wanted.start.then(start).flatten();
         let (branch, host) = controller.waker.fork(&tenant, wanted, request, place).await?;
-        let url = || controller.logins.url_beside(host, &tenant, &branch, Login::OWNER_ROLE, None);
+        let url = || {
+            controller.logins.url_beside(
+                host,
+                &tenant,
+                &branch,
+                Login::OWNER_ROLE,
+                ComputeMode::Writer,
+            )
+        };
         let url = request.caller.require_access(&branch).and_then(|()| url()).ok();
         Ok(Branch { url, ..show(&tenant, branch) })
     });
@@ -255,7 +269,7 @@ async fn get_url(
             (controller.branches.get_for(caller, path).await?, None)
         };
         caller.require_access(&branch)?;
-        let url = controller.logins.url(&tenant, &branch, role, position)?;
+        let url = controller.logins.url(&tenant, &branch, role, ComputeMode::at(position))?;
         let url = PostgresUrl::parse(&url)?.for_driver(form.driver, form.authority_file.as_deref());
         Ok(BranchUrl { url, position })
     });
@@ -281,7 +295,7 @@ pub fn show_to(
     tenant: &Tenant,
     branch: rows::Branch,
 ) -> Branch {
-    let url = || controller.logins.url(tenant, &branch, Login::OWNER_ROLE, None);
+    let url = || controller.logins.url(tenant, &branch, Login::OWNER_ROLE, ComputeMode::Writer);
     Branch { url: caller.require_access(&branch).and_then(|()| url()).ok(), ..show(tenant, branch) }
 }
 

@@ -95,6 +95,6 @@ fn show(on: &OnBranch, compute: &rows::Compute, info: ComputeInfo) -> Compute {
         Ok(()) => (info.pid, info.dir.display().to_string()),
         Err(_) => Default::default(),
     };
-    let (read_only_at, timing) = (compute.read_only_at(), Some(*info.timing));
+    let (read_only_at, timing) = (compute.mode().read_only_at(), Some(*info.timing));
     Compute { id: compute.id, host: compute.host, pid, dir, read_only_at, timing }
 }

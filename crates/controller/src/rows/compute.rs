@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
-use silt_base::{BootId, ComputeId, Lsn, NodeName, TimelineId};
+use silt_base::{BootId, ComputeId, NodeName, TimelineId};
+use silt_wire::ComputeMode;
 use silt_wire::protocol::control::Placement;
 
 use super::{Key, Pin, Row, TimelineRef};
@@ -38,8 +39,12 @@ impl Compute {
         Placement { host: self.host, compute: self.id, is_for_a_run: self.is_for_a_run }
     }
 
-    pub fn read_only_at(&self) -> Option<Lsn> {
-        self.pin.map(|pin| pin.position)
+    pub fn is_writer(&self) -> bool {
+        self.mode() == ComputeMode::Writer
+    }
+
+    pub fn mode(&self) -> ComputeMode {
+        ComputeMode::at(self.pin.map(|pin| pin.position))
     }
 }
 
@@ -56,7 +61,8 @@ impl Row for Compute {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Slot {
     pub timeline: TimelineId,
-    pub read_only_at: Option<Lsn>,
+    #[serde(rename = "read_only_at", default, with = "silt_wire::mode::as_optional_lsn")]
+    pub mode: ComputeMode,
     /// The one that takes connections.
     pub current: Option<Compute>,
     /// Writers that were taken over, and have not been seen to end.
@@ -64,15 +70,21 @@ pub struct Slot {
 }
 
 impl Slot {
-    pub fn empty(timeline: TimelineId, read_only_at: Option<Lsn>) -> Self {
-        Self { timeline, read_only_at, current: None, deposed: Vec::new() }
+    pub fn empty(timeline: TimelineId, mode: ComputeMode) -> Self {
+        Self { timeline, mode, current: None, deposed: Vec::new() }
     }
 
-    pub fn at(timeline: TimelineId, read_only_at: Option<Lsn>) -> Key<Self> {
-        match read_only_at {
-            Some(position) => Key::new(format_args!("{timeline}/{:016x}", position.0)),
-            None => Key::new(format_args!("{timeline}/writer")),
+    pub fn at(timeline: TimelineId, mode: ComputeMode) -> Key<Self> {
+        match mode {
+            ComputeMode::ReadAt(position) => {
+                Key::new(format_args!("{timeline}/{:016x}", position.0))
+            }
+            ComputeMode::Writer => Key::new(format_args!("{timeline}/writer")),
         }
+    }
+
+    pub fn of_writers(timeline: TimelineId) -> Key<Self> {
+        Self::at(timeline, ComputeMode::Writer)
     }
 
     pub fn of(timeline: TimelineId) -> Key<Self> {
@@ -88,6 +100,6 @@ impl Row for Slot {
     const TABLE: &str = "slot";
 
     fn key(&self) -> Key<Self> {
-        Self::at(self.timeline, self.read_only_at)
+        Self::at(self.timeline, self.mode)
     }
 }

@@ -112,7 +112,7 @@ impl Eras {
         Ok(stored.unwrap_or(Self::none(timeline)))
     }
 
-    fn none(timeline: TimelineId) -> Self {
+    pub fn none(timeline: TimelineId) -> Self {
         Self { timeline, eras: Vec::new(), margins: Vec::new(), gaps: Vec::new() }
     }
 

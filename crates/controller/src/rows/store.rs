@@ -187,28 +187,21 @@ impl Rows {
     where
         F: Future<Output = Result<T>>,
     {
-        let began = Instant::now();
-        let mut attempts = 0;
-        // One attempt can outlast the patience with no rival, if it has to finish a change first.
-        while attempts < ATTEMPTS_WITHOUT_PAUSE || began.elapsed() < CONTENTION_PATIENCE {
-            let (catalog, guesses) = (self.catalog().await?, self.is_guessing && attempts == 0);
-            let transaction =
-                Transaction::new(if guesses { catalog.begin_guessing() } else { catalog.begin() });
-            let outcome = match body(transaction.clone()).await {
-                Ok(value) => transaction.check_required().await.map(|()| value),
-                failure => failure,
-            };
-            match outcome {
-                Ok(value) if self.finish(&transaction, reads).await? => return Ok(value),
-                Err(error) if transaction.inner.is_current().await? => return Err(error),
-                Ok(_) | Err(_) => attempts += 1,
-            }
-            METRICS.catalog_conflicts.inc();
-            if attempts > ATTEMPTS_WITHOUT_PAUSE {
-                tokio::time::sleep(PAUSE_MAX.mul_f64(rand::random())).await;
+        let mut attempts = Attempts { reads, ..self.attempts() };
+        loop {
+            let transaction = attempts.begin().await?;
+            let outcome = body(transaction.clone()).await;
+            if let Some(value) = attempts.unless_stale(&transaction, outcome).await?
+                && attempts.commit(&transaction).await?
+            {
+                return Ok(value);
             }
         }
-        Err(Error::busy("too many requests are changing the same thing; retry later"))
+    }
+
+    /// The steps of [`Rows::transact`], for a caller that works between them or beside the commit.
+    pub fn attempts(&self) -> Attempts {
+        Attempts { rows: self.clone(), reads: Reads::Confirmed, began: Instant::now(), begun: 0 }
     }
 
     /// Commits writes that depend on no read.
@@ -257,6 +250,55 @@ impl Rows {
             }
         }
         outcome
+    }
+}
+
+/// The transactions of one decision. Another is needed whenever a row that the last one read has changed.
+pub struct Attempts {
+    rows: Rows,
+    reads: Reads,
+    began: Instant,
+    begun: u32,
+}
+
+impl Attempts {
+    /// Fails once the rows have kept changing for too long.
+    pub async fn begin(&mut self) -> Result<Transaction> {
+        if self.begun > 0 {
+            METRICS.catalog_conflicts.inc();
+        }
+        if self.begun > ATTEMPTS_WITHOUT_PAUSE {
+            tokio::time::sleep(PAUSE_MAX.mul_f64(rand::random())).await;
+        }
+        // One attempt can outlast the patience with no rival, if it has to finish a change first.
+        if self.begun >= ATTEMPTS_WITHOUT_PAUSE && self.began.elapsed() >= CONTENTION_PATIENCE {
+            return Err(Error::busy("too many requests are changing the same thing; retry later"));
+        }
+        let (catalog, guesses) =
+            (self.rows.catalog().await?, self.rows.is_guessing && self.begun == 0);
+        self.begun += 1;
+        Ok(Transaction::new(if guesses { catalog.begin_guessing() } else { catalog.begin() }))
+    }
+
+    /// Passes `outcome` on. But a failure counts only if it was reached from current rows, and
+    /// otherwise this gives `None`.
+    pub async fn unless_stale<T>(
+        &self,
+        transaction: &Transaction,
+        outcome: Result<T>,
+    ) -> Result<Option<T>> {
+        match outcome {
+            Ok(value) => Ok(Some(value)),
+            Err(error) if transaction.inner.is_current().await? => Err(error),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// Applies the writes, if there are any, and says whether all that was read is unchanged.
+    pub async fn commit(&self, transaction: &Transaction) -> Result<bool> {
+        let required = transaction.check_required().await;
+        Ok(self.unless_stale(transaction, required).await?.is_some()
+            && self.rows.finish(transaction, self.reads).await?)
     }
 }
 

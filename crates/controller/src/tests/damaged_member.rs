@@ -7,6 +7,7 @@ use silt_api::{FIRST_BRANCH, Timestamp};
 use silt_base::{ErrorKind, TokenId};
 use silt_catalog::{Catalog, EtcdOptions};
 use silt_testkit::{Etcd, eventually, until};
+use silt_wire::ComputeMode;
 use silt_wire::protocol::control::Service;
 use silt_wire::{Principal, Role};
 
@@ -88,7 +89,9 @@ async fn a_damaged_member_revives_no_password() {
     let rotate = async |Fixture { controller, tenant, .. }: &Fixture| {
         let path = BranchPath { tenant, name: FIRST_BRANCH };
         let branch = controller.branches.rotate_passwords(path, RequestId::new(2)).await.unwrap();
-        new.get_or_init(|| controller.logins.password(&branch, "app", None).unwrap());
+        new.get_or_init(|| {
+            controller.logins.password(&branch, "app", ComputeMode::Writer).unwrap()
+        });
         crate::rows::encode(&branch.salt).split_off(1)
     };
     let (fixture, _members) = lose_write(key, rotate).await;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use clap::{Args, FromArgMatches};
 use object_store::memory::InMemory;
-use silt_api::{CreateTenant, FIRST_BRANCH};
+use silt_api::{CreateBranch, CreateTenant, FIRST_BRANCH};
 use silt_base::{BootId, ErrorKind, ImageId, Lsn, NodeName, PostgresVersion, Result};
 use silt_catalog::{Catalog, Entry};
 use silt_objects::{Objects, StagingFiles};
@@ -17,7 +17,7 @@ use tempfile::TempDir;
 use crate::branches::BranchPath;
 use crate::rollback::CatalogRollbackGuard;
 use crate::rows::{
-    Edition, Image, Key, Lane, RequestId, Row, Rows, Task, Tenant, Timeline, Uploads,
+    Branch, Edition, Image, Key, Lane, RequestId, Row, Rows, Task, Tenant, Timeline, Uploads,
 };
 use crate::tenants::Origin;
 use crate::{CatalogOptions, Controller, Options, history};
@@ -65,6 +65,18 @@ pub fn heartbeat(role: Role, node: &str) -> Heartbeat {
 
 pub fn kind<T>(outcome: Result<T>) -> Option<ErrorKind> {
     outcome.err().map(|error| error.kind())
+}
+
+impl Controller {
+    /// Forks a branch, and starts no writer.
+    pub async fn fork(
+        &self,
+        tenant: &Tenant,
+        wanted: &CreateBranch,
+        id: RequestId,
+    ) -> Result<Branch> {
+        Ok(self.waker.fork(tenant, wanted, id, None).await?.0)
+    }
 }
 
 impl Fixture {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use silt_api::{FIRST_BRANCH, Timestamp};
 use silt_base::{BootId, ClusterVersion, ComputeId};
+use silt_wire::ComputeMode;
 use silt_wire::Role;
 use silt_wire::health::{Check, Symptom};
 
@@ -34,7 +35,12 @@ impl Fixture {
             created_at: Timestamp(0),
         };
         fixture.put(&compute).await;
-        fixture.put(&Slot { current: Some(compute), ..Slot::empty(fixture.main.id, None) }).await;
+        fixture
+            .put(&Slot {
+                current: Some(compute),
+                ..Slot::empty(fixture.main.id, ComputeMode::Writer)
+            })
+            .await;
         fixture
     }
 

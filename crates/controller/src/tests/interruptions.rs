@@ -11,6 +11,7 @@ use silt_base::{
     BootId, ComputeId, ErrorKind, Generation, ImageId, Incarnation, Lsn, Member, Membership,
     PostgresVersion,
 };
+use silt_wire::ComputeMode;
 use silt_wire::Role;
 
 use super::fixture::{Fixture, START, heartbeat, kind, name};
@@ -44,7 +45,7 @@ impl Fixture {
 
     async fn fork(&self, name: &str) -> Branch {
         let wanted = CreateBranch::fork(name, FIRST_BRANCH);
-        self.controller.branches.create(&self.tenant, &wanted, request()).await.unwrap()
+        self.controller.fork(&self.tenant, &wanted, request()).await.unwrap()
     }
 
     /// Returns its id.
@@ -97,7 +98,11 @@ impl Fixture {
             pin: Some(pin),
             created_at: Timestamp::now(),
         };
-        self.put(&Slot { current: Some(compute), ..Slot::empty(self.main.id, Some(at)) }).await;
+        self.put(&Slot {
+            current: Some(compute),
+            ..Slot::empty(self.main.id, ComputeMode::ReadAt(at))
+        })
+        .await;
     }
 }
 
@@ -212,8 +217,9 @@ async fn of_a_purge_and_an_undelete_that_race_exactly_one_succeeds() {
 async fn read_only_passwords_outlive_undeletes_and_no_reset() {
     let fixture = Fixture::new().await;
     let (branches, path) = (&fixture.controller.branches, fixture.path("work"));
-    let password =
-        |branch| fixture.controller.logins.password(&branch, "app", Some(START)).unwrap();
+    let password = |branch| {
+        fixture.controller.logins.password(&branch, "app", ComputeMode::ReadAt(START)).unwrap()
+    };
     fixture.fork("work").await;
     branches.set_protected(path, true, request()).await.unwrap();
     let first = password(branches.set_protected(path, false, request()).await.unwrap());
@@ -279,5 +285,5 @@ async fn a_task_finishes_a_rotation_that_was_cut_short_and_spares_later_computes
         }
     }
     let left = rows.all(Slot::of(fixture.main.id)).await.unwrap();
-    assert_eq!(Vec::from_iter(left.iter().map(|slot| slot.read_only_at)), [Some(Lsn(300))]);
+    assert_eq!(Vec::from_iter(left.iter().map(|slot| slot.mode)), [ComputeMode::ReadAt(Lsn(300))]);
 }

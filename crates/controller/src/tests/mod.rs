@@ -19,6 +19,7 @@ mod object_storage;
 mod old_catalog;
 mod old_restores;
 mod operators;
+mod plans;
 mod quota;
 mod repeats;
 mod restores;
@@ -46,7 +47,7 @@ use silt_base::{
 use silt_log_client::archive;
 use silt_objects::{Objects, timeline_prefix};
 use silt_wire::protocol::control::{Login, Password, Service, Upload};
-use silt_wire::{Access, Principal, Role};
+use silt_wire::{ComputeMode, Principal, Role};
 
 use self::fixture::{Fixture, START, heartbeat, kind, name};
 use crate::Controller;
@@ -122,11 +123,7 @@ async fn a_fork_of_an_unwritten_branch_is_its_sibling() {
         [("child", FIRST_BRANCH), ("grandchild", "child")].into_iter().enumerate()
     {
         let wanted = CreateBranch::fork(name, from);
-        controller
-            .branches
-            .create(tenant, &wanted, RequestId::new(10 + request as u128))
-            .await
-            .unwrap();
+        controller.fork(tenant, &wanted, RequestId::new(10 + request as u128)).await.unwrap();
         let timeline = controller.branches.timeline(BranchPath { tenant, name }).await.unwrap();
         assert_eq!((timeline.parent, timeline.start), (Some(main.id), START));
     }
@@ -293,7 +290,7 @@ async fn users_computes_and_other_roles_cannot_make_a_role_s_calls() {
         Principal::Compute {
             id: ComputeId(1),
             lineage,
-            access: Access::Write,
+            mode: ComputeMode::Writer,
             issued_at: std::time::SystemTime::now(),
         },
     ];

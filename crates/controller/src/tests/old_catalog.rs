@@ -71,7 +71,7 @@ async fn an_old_catalog_expires_no_branch_whose_time_to_live_was_lifted() {
     let fixture = Fixture::new().await;
     let (branches, tenant) = (&fixture.controller.branches, &fixture.tenant);
     let (path, fork) = (BranchPath { tenant, name: "work" }, CreateBranch::fork("work", "main"));
-    branches.create(tenant, &fork, RequestId::new(2)).await.unwrap();
+    fixture.controller.fork(tenant, &fork, RequestId::new(2)).await.unwrap();
     branches.set_time_to_live(path, Some(Duration::ZERO), RequestId::new(3)).await.unwrap();
     let backup = fixture.back_up().await;
     branches.set_time_to_live(path, None, RequestId::new(4)).await.unwrap();
@@ -95,8 +95,7 @@ async fn an_old_catalog_purges_no_branch_that_may_have_been_undeleted() {
     let fixture = with_no_undelete_window().await;
     let (tenant, now) = (&fixture.tenant, Timestamp::now());
     let fork = CreateBranch::fork("work", FIRST_BRANCH);
-    let branch =
-        fixture.controller.branches.create(tenant, &fork, RequestId::new(2)).await.unwrap();
+    let branch = fixture.controller.fork(tenant, &fork, RequestId::new(2)).await.unwrap();
     let deleted = DeletedBranch { deleted_at: now, purge_at: now, sealed: branch.timeline, branch };
     fixture.put(&deleted).await;
 
@@ -358,9 +357,10 @@ async fn an_old_catalog_frees_the_space_only_of_timelines_that_it_has_made_itsel
 #[tokio::test]
 async fn a_repeated_fork_is_not_answered_with_a_later_namesake() {
     let fixture = Fixture::new().await;
-    let (branches, tenant) = (&fixture.controller.branches, &fixture.tenant);
+    let tenant = &fixture.tenant;
     let fork = CreateBranch::fork("work", "main");
-    let create = async |request| branches.create(tenant, &fork, RequestId::new(request)).await;
+    let create =
+        async |request| fixture.controller.fork(tenant, &fork, RequestId::new(request)).await;
     let first = create(2).await.unwrap();
     assert_eq!(create(2).await.unwrap().id, first.id);
 

@@ -16,7 +16,7 @@ fn ago(minutes: u64) -> Timestamp {
 async fn reset_fork(fixture: &Fixture) -> Branch {
     let Fixture { controller, tenant, .. } = fixture;
     let wanted = CreateBranch::fork("work", FIRST_BRANCH);
-    let work = controller.branches.create(tenant, &wanted, RequestId::new(2)).await.unwrap();
+    let work = controller.fork(tenant, &wanted, RequestId::new(2)).await.unwrap();
     let work = Branch { created_at: ago(30), moment: ago(10), ..work };
     fixture.put(&work).await;
     for timeline in controller.rows.all(Key::<Timeline>::all()).await.unwrap() {
@@ -54,7 +54,7 @@ async fn a_time_on_a_timeline_of_the_first_release_waits_for_no_change_to_anothe
     assert!(!migrate(&fixture, &work).await.unwrap().gaps.is_empty());
     let timeline = &controller.rows.get(&Timeline::at(work.timeline_ref())).await.unwrap().unwrap();
     let unconfirmed = CreateBranch::fork("other", FIRST_BRANCH);
-    controller.branches.create(tenant, &unconfirmed, RequestId::new(3)).await.unwrap();
+    controller.fork(tenant, &unconfirmed, RequestId::new(3)).await.unwrap();
 
     let check = controller.rows.transact(|transaction| async move {
         controller.history.check_gaps(&transaction, timeline, Timestamp::now(), START).await

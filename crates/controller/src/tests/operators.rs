@@ -10,7 +10,7 @@ async fn a_tail_that_is_set_aside_has_a_superuser_only_if_its_branch_had() {
     let Fixture { controller: Controller { branches, rows, .. }, tenant, .. } = &fixture;
     for (name, has_superuser) in [("plain", false), ("mighty", true)] {
         let (wanted, request) = (CreateBranch::fork(name, "main"), RequestId::new(rand::random()));
-        let mut branch = branches.create(tenant, &wanted, request).await.unwrap();
+        let mut branch = fixture.controller.fork(tenant, &wanted, request).await.unwrap();
         branch.has_superuser = has_superuser;
         fixture.put(&branch).await;
         let rescued = &branches.timeline(BranchPath { tenant, name }).await.unwrap();

@@ -20,7 +20,7 @@ async fn fork(controller: &Controller, tenant: &Tenant, is_forks_only: bool) -> 
     let (mut request, name) = (RequestId::new(rand::random()), rand::random::<u64>());
     request.caller.is_forks_only = is_forks_only;
     let wanted = CreateBranch::fork(format!("fork-{name}"), FIRST_BRANCH);
-    let failure = kind(controller.branches.create(tenant, &wanted, request).await);
+    let failure = kind(controller.fork(tenant, &wanted, request).await);
     failure.inspect(|kind| assert_eq!(*kind, ErrorKind::Conflict)).is_none()
 }
 
@@ -49,7 +49,7 @@ async fn a_controller_learns_that_another_has_used_up_the_room() {
 async fn a_main_that_was_forked_is_production_unless_a_forks_only_token_can_use_it() {
     let Fixture { controller, tenant, .. } = &Fixture::new().await;
     let wanted = CreateBranch::fork("next", FIRST_BRANCH);
-    let mut branch = controller.branches.create(tenant, &wanted, RequestId::new(2)).await.unwrap();
+    let mut branch = controller.fork(tenant, &wanted, RequestId::new(2)).await.unwrap();
     assert!(!branch.is_production());
     branch.name = FIRST_BRANCH.into();
     assert!(branch.is_production());

@@ -37,7 +37,7 @@ impl Fixture {
 async fn no_repeat_is_answered_with_a_later_branch_of_the_name() {
     let fixture = Fixture::new().await;
     let (branches, tenant) = (&fixture.controller.branches, &fixture.tenant);
-    branches.create(tenant, &CreateBranch::fork("work", "main"), request()).await.unwrap();
+    fixture.controller.fork(tenant, &CreateBranch::fork("work", "main"), request()).await.unwrap();
     let path = BranchPath { tenant, name: "work" };
 
     fixture.check_repeats_on_a_branch(async |it| branches.reset(path, it).await).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use silt_api::{AuditQuery, CreateBranch, FIRST_BRANCH, Timestamp, UpdateTenant};
 use silt_base::{ComputeId, ErrorKind, Lsn};
 use silt_wire::protocol::control::Service;
-use silt_wire::{Access, Principal, Role};
+use silt_wire::{ComputeMode, Principal, Role};
 
 use super::fixture::{Fixture, kind};
 use crate::branches::{BranchPath, record_rescue};
@@ -26,7 +26,7 @@ async fn a_branch_is_kept_if_it_lived_an_hour_with_no_time_to_live_even_if_it_th
     let cases = [("young", 59, None), ("old", 61, None), ("mortal", 61, Some(9999))];
     for (name, minutes, ttl_seconds) in cases {
         let wanted = CreateBranch { ttl_seconds, ..CreateBranch::fork(name, FIRST_BRANCH) };
-        let branch = branches.create(tenant, &wanted, request()).await.unwrap();
+        let branch = fixture.controller.fork(tenant, &wanted, request()).await.unwrap();
         let created_at = Timestamp::now() - Duration::from_secs(60 * minutes);
         fixture.put(&Branch { created_at, ..branch }).await;
         let path = BranchPath { tenant, name };
@@ -84,14 +84,14 @@ async fn the_repeat_of_a_purge_spares_a_later_branch_of_that_name() {
     let Fixture { controller, tenant, .. } = &Fixture::new().await;
     let (branches, path) = (&controller.branches, BranchPath { tenant, name: "work" });
     let fork = CreateBranch::fork("work", FIRST_BRANCH);
-    let id = &branches.create(tenant, &fork, request()).await.unwrap().id.to_string();
+    let id = &controller.fork(tenant, &fork, request()).await.unwrap().id.to_string();
     for is_protected in [true, false] {
         branches.set_protected(path, is_protected, request()).await.unwrap();
     }
     branches.delete(path, false, request()).await.unwrap().unwrap();
     let purge = request();
     branches.purge_deleted(path, id, purge).await.unwrap();
-    branches.create(tenant, &fork, request()).await.unwrap();
+    controller.fork(tenant, &fork, request()).await.unwrap();
     branches.purge_deleted(path, id, purge).await.unwrap();
     branches.get(path).await.unwrap();
 }
@@ -113,8 +113,8 @@ async fn a_timeline_whose_reclaim_cannot_end_is_vouched_for_to_no_acceptor_and_n
     let fixture = Fixture::new().await;
     let Fixture { controller, main, secrets, .. } = &fixture;
     let lineage = controller.history.ancestry(main).await.unwrap().lineage();
-    let (id, access, issued_at) = (ComputeId(1), Access::Write, std::time::SystemTime::now());
-    let writer = Principal::Compute { id, lineage, access, issued_at };
+    let (id, mode, issued_at) = (ComputeId(1), ComputeMode::Writer, std::time::SystemTime::now());
+    let writer = Principal::Compute { id, lineage, mode, issued_at };
     let token = secrets.of(Role::Controller).sign(&writer).unwrap();
     let (host, acceptor) = (Principal::Node(Role::Compute), Principal::Node(Role::Acceptor));
     let ask = async || {

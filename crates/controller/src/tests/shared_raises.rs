@@ -180,8 +180,8 @@ async fn restore_after_a_second_request(second: RequestId, refusal: Option<Error
     let other = fixture.another_controller();
     other.bootstrap.check_catalog().await.unwrap();
     let (backup, wanted) = (fixture.back_up().await, CreateBranch::fork("new", "main"));
-    fixture.controller.branches.create(&fixture.tenant, &wanted, RequestId::new(2)).await.unwrap();
-    assert_eq!(kind(other.branches.create(&fixture.tenant, &wanted, second).await), refusal);
+    fixture.controller.fork(&fixture.tenant, &wanted, RequestId::new(2)).await.unwrap();
+    assert_eq!(kind(other.fork(&fixture.tenant, &wanted, second).await), refusal);
     fixture.restore(&backup).await;
     other.bootstrap.rollback_guard.confirm().await.expect_err("a lost change is confirmed");
 }

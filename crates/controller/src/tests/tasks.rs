@@ -62,7 +62,7 @@ async fn deadlines_that_a_fast_clock_has_put_off_get_their_tasks_back() {
     let Fixture { controller, tenant, .. } = &fixture;
     let wanted =
         CreateBranch { ttl_seconds: Some(3600), ..CreateBranch::fork("fork", FIRST_BRANCH) };
-    let fork = controller.branches.create(tenant, &wanted, RequestId::new(10)).await.unwrap();
+    let fork = controller.fork(tenant, &wanted, RequestId::new(10)).await.unwrap();
     let (rows, task) = (&controller.rows, expiry(&fork).unwrap());
     rows.write(|it| it.delete(task.key())).await.unwrap();
     fixture.put(&Task { due: Timestamp::MAX, failures: 1, ..task.clone() }).await;

@@ -12,7 +12,7 @@ use silt_api::{NodeRole, StartCompute, StopCompute};
 use silt_base::{ComputeId, Error, ImageId, Lineage, Lsn, PostgresVersion, Result, TimelineSpec};
 use silt_log_client::{Acceptors, Log, WriterOptions};
 use silt_wire::protocol::control;
-use silt_wire::{Access, Dialer, Directory, NodeEntry, Principal, Role, Secrets};
+use silt_wire::{ComputeMode, Dialer, Directory, NodeEntry, Principal, Role, Secrets};
 
 use super::Client;
 use super::world::{Branch, Tenant, World};
@@ -73,7 +73,7 @@ impl<'a> Contest<'a> {
         let writer = Principal::Compute {
             id: ComputeId::generate(),
             lineage,
-            access: Access::Write,
+            mode: ComputeMode::Writer,
             issued_at: SystemTime::now(),
         };
         let token = Secrets::load(&world.target.secrets, Role::Controller)?.sign(&writer)?;

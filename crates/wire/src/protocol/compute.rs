@@ -17,7 +17,7 @@ use silt_consensus::ClaimHolder;
 use super::pages::Routes;
 use crate::transport::handover::Ticket;
 use crate::transport::{Tagged, is_local, read_message, write_message};
-use crate::{Access, Dialer, Protocol, Role, Stream, Token};
+use crate::{ComputeMode, Dialer, Protocol, Role, Stream, Token};
 
 /// All that a host needs to run a compute without asking a controller again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,7 +27,8 @@ pub struct ComputeSpec {
     pub label: String,
     /// A writer's timeline has a membership.
     pub lineage: Arc<Lineage>,
-    pub access: Access,
+    #[serde(rename = "access")]
+    pub mode: ComputeMode,
     /// Forks give way first. The lineage cannot tell, since a restore forks a first branch too.
     pub is_fork: bool,
     /// A protected fork gives way after the others.

@@ -20,7 +20,7 @@ use super::compute::ServerLog;
 use super::pages::Routes;
 use crate::drain::Drain;
 use crate::health::Symptom;
-use crate::{NodeEntry, Protocol, Role, Token};
+use crate::{ComputeMode, NodeEntry, Protocol, Role, Token};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -149,7 +149,8 @@ pub struct Login {
     pub role: String,
     pub tenant: String,
     pub branch: String,
-    pub at: Option<Lsn>,
+    #[serde(rename = "at", default, with = "crate::mode::as_optional_lsn")]
+    pub mode: ComputeMode,
 }
 
 impl Login {
@@ -174,12 +175,17 @@ impl Login {
             Some((branch, at)) => (branch, Some(Lsn(u64::from_str_radix(at, 16).ok()?))),
             None => (branch, None),
         };
-        Some(Self { role: role.into(), tenant: tenant.into(), branch: branch.into(), at })
+        Some(Self {
+            role: role.into(),
+            tenant: tenant.into(),
+            branch: branch.into(),
+            mode: ComputeMode::at(at),
+        })
     }
 
     /// Whether it opens `main` for writing.
     pub fn is_to_first_branch(&self) -> bool {
-        self.branch == "main" && self.at.is_none()
+        self.branch == "main" && self.mode == ComputeMode::Writer
     }
 
     /// A place in a pool that tenants share. One fork cannot shut out its tenant's other forks, nor
@@ -196,7 +202,10 @@ impl Login {
 impl fmt::Display for Login {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}.{}.{}", self.role, self.tenant, self.branch)?;
-        self.at.map_or(Ok(()), |at| write!(formatter, "~{:016X}", at.0))
+        match self.mode {
+            ComputeMode::Writer => Ok(()),
+            ComputeMode::ReadAt(at) => write!(formatter, "~{:016X}", at.0),
+        }
     }
 }
 

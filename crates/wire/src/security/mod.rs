@@ -13,4 +13,4 @@ pub use failed_logins::{fail_login, log_failed_login};
 pub use handshake_queue::{HandshakeQueue, Stranger};
 pub use public_tls::{Identity, PublicTls, PublicTlsOptions};
 pub use secrets::{ClusterSecrets, Rotation, Secrets};
-pub use token::{Access, Principal, Token};
+pub use token::{Principal, Token};

@@ -8,21 +8,14 @@ use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use serde::{Deserialize, Serialize};
-use silt_base::{ComputeId, Error, Lineage, Lsn, Result, TenantId, TokenId};
+use silt_base::{ComputeId, Error, Lineage, Result, TenantId, TokenId};
 
+use crate::ComputeMode;
 use crate::Role;
 use crate::transport::Tagged;
 
 const FORMAT: &str = "silt1_";
 const SIGNATURE_BYTES: usize = 64;
-
-/// What a compute may do with its timeline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Access {
-    Write,
-    /// Read at this one position, which is a record's end.
-    ReadAt(Lsn),
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Principal {
@@ -31,7 +24,8 @@ pub enum Principal {
     Compute {
         id: ComputeId,
         lineage: Arc<Lineage>,
-        access: Access,
+        #[serde(rename = "access")]
+        mode: ComputeMode,
         /// The timeline had not been deleted by then.
         issued_at: SystemTime,
     },
@@ -60,7 +54,7 @@ impl Principal {
 enum Claim {
     Node(Role),
     /// A running compute's token must be read by older and newer nodes during an upgrade. They skip
-    /// unknown fields, so a narrower right needs a new variant of [`Access`] or [`Principal`].
+    /// unknown fields, so a narrower right needs a new variant of [`ComputeMode`] or [`Principal`].
     Tagged(Tagged<Principal>),
     Api {
         id: TokenId,
@@ -132,7 +126,7 @@ impl fmt::Debug for Token {
 #[cfg(test)]
 mod tests {
     use aws_lc_rs::signature::KeyPair;
-    use silt_base::{ImageId, PostgresVersion, TimelineId, TimelineSpec};
+    use silt_base::{ImageId, Lsn, PostgresVersion, TimelineId, TimelineSpec};
 
     use super::*;
 
@@ -190,7 +184,7 @@ mod tests {
         let known = Principal::Compute {
             id,
             lineage: lineage.clone().into(),
-            access: Access::Write,
+            mode: ComputeMode::Writer,
             issued_at,
         };
         assert_eq!(read("Write"), Ok(known));

@@ -28,7 +28,7 @@ fn trace_nested_enums(tracer: &mut Tracer) {
         ErrorKind,
         Sequel,
         std::net::SocketAddr,
-        crate::Access,
+        crate::ComputeMode,
         crate::Role,
         crate::drain::Drain,
         crate::health::Check,

@@ -1,0 +1,92 @@
+//! Turns a plan into the message for its host, whose form hosts of the previous release read too.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use silt_base::{BootId, ClusterVersion, Lineage, Result, Term, planted};
+use silt_wire::Principal;
+use silt_wire::protocol::compute::ComputeSpec;
+use silt_wire::protocol::pages::Routes;
+
+use super::Waker;
+use super::plan::{ComputeConfig, ComputePlan};
+use crate::branches::logins::LoginPolicy;
+use crate::cluster::Shards;
+use crate::history::History;
+
+static BOOT: LazyLock<BootId> = LazyLock::new(BootId::generate);
+
+/// Where a compute finds its pages. No decision depends on this, so it is read beside the commit.
+#[derive(Clone)]
+pub struct Storage {
+    pub lineage: Arc<Lineage>,
+    pub routes: Routes,
+    is_from_0_1: bool,
+}
+
+impl Storage {
+    pub fn read(
+        history: Arc<History>,
+        shards: Arc<Shards>,
+        plan: &ComputePlan,
+    ) -> impl Future<Output = Result<Self>> + use<> {
+        let (timeline, shard_count) = (plan.timeline.clone(), plan.shards.count);
+        async move {
+            let routes = shards.routes(timeline.tenant.id);
+            let (ancestry, routes) = tokio::try_join!(history.ancestry(&timeline), routes)?;
+            let lineage = Lineage { shard_count, ..Arc::unwrap_or_clone(ancestry.lineage()) };
+            Ok(Self { lineage: Arc::new(lineage), routes, is_from_0_1: ancestry.is_from_0_1() })
+        }
+    }
+}
+
+/// What differs between two attempts to start one compute. [`ComputeSpec`] explains the fields.
+#[derive(Clone, Copy)]
+pub struct StartOptions {
+    pub may_decline: bool,
+    pub awaits_announcement: bool,
+}
+
+impl Waker {
+    pub(super) async fn spec(
+        &self,
+        plan: &ComputePlan,
+        Storage { lineage, routes, is_from_0_1 }: Storage,
+        StartOptions { may_decline, awaits_announcement }: StartOptions,
+    ) -> Result<ComputeSpec> {
+        // These name every field, so that a new one cannot be left out of the message.
+        let LoginPolicy { has_superuser, is_app_ordinary } = plan.logins;
+        let ComputeConfig { is_fork, is_protected } = plan.config;
+        let (id, mode) = (plan.compute.id, plan.mode);
+        let hours_old = if planted::is_on("hours-pass-at-once") { 13 } else { 0 };
+        let issued_at = self.history.clocks.date_of_issue() - Duration::from_hours(hours_old);
+        let bearer = Principal::Compute { id, lineage: lineage.clone(), mode, issued_at };
+        let token = self.secrets.sign(&bearer)?;
+        let stand_ins = if is_fork { self.shards.stand_ins(&lineage, &routes) } else { Vec::new() };
+        let version = match self.version.current() {
+            Some(version) => version,
+            None => self.version.read().await?,
+        };
+        Ok(ComputeSpec {
+            id,
+            label: plan.label.clone(),
+            lineage,
+            mode,
+            is_fork,
+            is_protected,
+            has_superuser,
+            is_app_ordinary,
+            follows_origins: version >= ClusterVersion::RECORDED_ENDINGS,
+            is_disposable: false,
+            released_claim: Term(0),
+            may_decline,
+            is_first_writer: plan.first_members().is_some(),
+            awaits_announcement,
+            is_from_0_1,
+            controller_boot: *BOOT,
+            routes,
+            stand_ins,
+            token,
+        })
+    }
+}
