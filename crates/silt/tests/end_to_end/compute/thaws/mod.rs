@@ -3,8 +3,8 @@
 //! Its host stays paused while Postgres runs, as before a thawed host hears from an acceptor. Each
 //! test of a refusal fails with `SILT_PLANTED_BUG=answers-go-unconfirmed`.
 
-mod disposable;
 pub(super) mod protocol;
+mod runs;
 
 use std::time::Duration;
 
