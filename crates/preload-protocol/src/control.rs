@@ -38,8 +38,13 @@ pub struct Fields {
     pub is_stopping: AtomicU32,
     /// From the library: nonzero once dirty buffers find no room, which only a stop can mend.
     pub needs_stop: AtomicU32,
-    /// From the library: nonzero once it has seen an unlogged relation.
+    /// From either: nonzero once it has seen an unlogged relation.
     pub has_unlogged_relations: AtomicU32,
+    /// From the host: nonzero if the first change to an unlogged relation must be logged. The library
+    /// clears it once a quorum has that record.
+    pub awaits_unlogged_change: AtomicU32,
+    /// From the host: nonzero if an earlier compute has left prepared transactions.
+    pub has_inherited_prepared: AtomicU32,
     /// From the host: the most pages that the scratch file may hold.
     pub scratch_limit: AtomicU32,
     /// From the host: evict pages while more than this many could be evicted.

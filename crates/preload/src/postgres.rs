@@ -24,6 +24,7 @@ pub mod reminder;
 pub mod secrets;
 pub mod standby;
 pub mod statements;
+pub mod unlogged;
 pub mod wal_write;
 
 use std::cell::Cell;

@@ -1,5 +1,6 @@
 //! The start of a compute: its election, its first checkpoint and its Postgres.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::{Instant, SystemTime};
 
@@ -12,8 +13,9 @@ use silt_log_client::Writer;
 use silt_page_client::PageClient;
 use silt_postgres::directory::{Access, Boot, Snapshot};
 use silt_postgres::legacy::{stale_brin, unlogged_indexes};
-use silt_wire::Dialer;
+use silt_preload_protocol::ControlBlock;
 use silt_wire::protocol::compute::ComputeSpec;
+use silt_wire::{ComputeMode, Dialer};
 use tokio::sync::SetOnce;
 
 use super::{Compute, HostServices};
@@ -68,6 +70,12 @@ impl Origin {
         if spec.follows_origins {
             snapshot.follow_origins();
         }
+        if spec.mode == ComputeMode::Writer {
+            snapshot.end_writer(fork);
+        }
+        if access == Access::Write {
+            snapshot.log_unlogged_changes(spec.logs_unlogged_changes);
+        }
         let boot = snapshot.boot(access, SystemTime::now());
         storage.hides_brin_summaries = !is_repaired && role.writer().is_none();
         let has_stale_brin = !is_repaired && role.writer().is_some();
@@ -103,8 +111,8 @@ impl Compute {
         let launch = Self::launch(spec, host, origin, spare, closing.clone());
         let compute = closing.interrupt(launch).await??;
         if compute.wal.writer().is_some() && compute.requests.snapshot.has_unlogged_data() {
-            // Changes to that data need no WAL, so no client may come while a crash could still
-            // lose the checkpoint, and bring the saved data back.
+            // Below cluster version 7, changes to that data need no WAL. So no client may come while
+            // a crash could still lose the checkpoint, and bring the saved data back.
             compute.wal.release()?;
             compute.wal.save().await?;
         }
@@ -121,7 +129,8 @@ impl Compute {
         let (postmaster, tenant) = (Arc::new(postmaster), spec.lineage.tenant);
         let termination = &postmaster.termination;
         let wal = Arc::new(Wal::new(&boot, role, postmaster.control.clone(), termination.clone()));
-        // Its first record voids saved unlogged data, which a start that fails must not do.
+        watch_unlogged(&postmaster.control, &snapshot, &boot);
+        // After its first record, a start that fails is a crash, which voids saved unlogged data.
         if !snapshot.has_unlogged_data() {
             wal.release()?;
         }
@@ -201,6 +210,13 @@ impl Compute {
             slice,
         )
     }
+}
+
+/// Has the library log the first change to an unlogged relation.
+fn watch_unlogged(control: &ControlBlock, snapshot: &Snapshot, boot: &Boot) {
+    control.has_unlogged_relations.fetch_or(snapshot.has_unlogged_data().into(), SeqCst);
+    control.has_inherited_prepared.store((!boot.prepared.is_empty()).into(), SeqCst);
+    control.awaits_unlogged_change.store(boot.logs_unlogged_changes.into(), SeqCst);
 }
 
 /// Begins to connect, so that it is ready by the time the election is won.

@@ -44,11 +44,19 @@ impl Branches {
 
     /// Whether there are unlogged relations at `at`, or else at the head, that no stop has saved there.
     pub(super) async fn has_lost_rows(&self, timeline: &Timeline, at: Option<Lsn>) -> Result<bool> {
-        let at = match at {
+        let position = match at {
             Some(at) => at,
             None => self.history.log(timeline).head().await?,
         };
+        if position <= timeline.start {
+            return Ok(false);
+        }
         let pages = self.history.pages(timeline).await?;
-        Ok(at > timeline.start && Snapshot::read(&pages, at).await?.resets_any(&pages).await?)
+        let mut snapshot = Snapshot::read(&pages, position).await?;
+        // What goes on from a given LSN is a fork, which no crash of its parent's concerns.
+        if at.is_none() {
+            snapshot.end_writer(timeline.start);
+        }
+        snapshot.resets_any(&pages).await
     }
 }

@@ -8,5 +8,8 @@ CREATE TABLE commits (id serial PRIMARY KEY);
 -- Some 300 pages. Updating them pushes other pages out of shared buffers and of the scratch.
 CREATE TABLE ballast (n int, filler char(400)) WITH (fillfactor = 10);
 INSERT INTO ballast SELECT 0, '' FROM generate_series(1, 300);
+-- Shows whether a fork has unlogged rows.
+CREATE UNLOGGED TABLE sentinel ();
+ALTER TABLE sentinel OWNER TO app;
 ALTER TABLE commits OWNER TO app;
 ALTER TABLE ballast OWNER TO app;

@@ -8,7 +8,7 @@ use super::pair::Pair;
 use super::reference::Reference;
 use super::sequences::After;
 use super::sizes::Sizes;
-use super::{Runner, checks, named, sequences};
+use super::{Runner, checks, named, sequences, unlogged};
 use crate::schema::{CONTROL_DATABASE, TENANT};
 use crate::script::Point;
 
@@ -21,6 +21,8 @@ pub struct Mark {
     snapshot: Reference,
     /// As of `first`.
     sizes: Sizes,
+    /// Whether every fork of it must have the unlogged rows.
+    is_unchanged: bool,
 }
 
 impl Mark {
@@ -38,7 +40,15 @@ impl Mark {
     /// Gives a URL that shows this mark its reference, and checks what a start can get wrong.
     async fn pair_with(&self, point: Point, url: String, is_read_only: bool) -> Result<Pair> {
         let mut reference = self.snapshot.copy()?;
-        reference.start()?;
+        if is_read_only {
+            reference.start()?;
+        } else if unlogged::has_rows(&url).await? {
+            reference.start_with_unlogged_rows()?;
+        } else if self.is_unchanged {
+            return Err(Error::damaged("it lacks unlogged rows that no statement has changed"));
+        } else {
+            reference.start()?;
+        }
         let pair = Pair { url, reference, is_read_only };
         sequences::align(&pair, After::Crash).await?;
         if self.first == self.last || !matches!(point, Point::Lsn(1..)) {
@@ -50,11 +60,13 @@ impl Mark {
 
 impl Runner<'_> {
     pub(super) async fn mark(&mut self, name: String, branch: String) -> Result<()> {
-        let time = SystemTime::now();
+        unlogged::fill_sentinel(named(&self.branches, &branch)?).await?;
+        let (time, is_unchanged) = (SystemTime::now(), self.unchanged.contains(&branch));
         let first = lsn(&self.silt(&format!("lsn {TENANT}/{branch}")).await?)?;
         let pair = named(&self.branches, &branch)?;
         let (snapshot, sizes) = (pair.reference.snapshot().await?, Sizes::read(pair).await?);
-        self.marks.insert(name, Mark { branch, first, last: first, time, snapshot, sizes });
+        self.marks
+            .insert(name, Mark { branch, first, last: first, time, snapshot, sizes, is_unchanged });
         Ok(())
     }
 
@@ -64,7 +76,9 @@ impl Runner<'_> {
         let last = lsn(&silt.value("select pg_current_wal_insert_lsn()").await?)?;
         // Only a saved LSN can be forked, and this commit saves all before it.
         silt.rows("select pg_logical_emit_message(true, 'fuzz', '')").await?;
-        self.marks.get_mut(name).expect("it was found above").last = last;
+        let mark = self.marks.get_mut(name).expect("it was found above");
+        mark.last = last;
+        mark.is_unchanged &= self.unchanged.contains(&mark.branch);
         Ok(())
     }
 
@@ -111,7 +125,18 @@ impl Runner<'_> {
     async fn follow_mark(&mut self, branch: String, name: &str, point: Point) -> Result<()> {
         self.forget_sessions(&branch);
         let url = self.silt(&format!("url {TENANT}/{branch}")).await?;
-        let pair = named(&self.marks, name)?.pair_with(point, url, false).await?;
+        let mark = named(&self.marks, name)?;
+        let pair = mark.pair_with(point, url, false).await?;
+        if point == Point::Head {
+            // The fork may have stopped its parent, which the script takes to be running.
+            named(&self.branches, &mark.branch)?.connect_to_silt(CONTROL_DATABASE).await?;
+        }
+        if unlogged::has_rows(&pair.url).await? {
+            self.tally.add("forks of a running branch with its unlogged rows");
+            self.unchanged.insert(branch.clone());
+        } else {
+            self.unchanged.remove(&branch);
+        }
         self.branches.insert(branch, pair);
         Ok(())
     }

@@ -7,8 +7,9 @@ mod pair;
 mod reference;
 mod sequences;
 mod sizes;
+mod unlogged;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
@@ -43,6 +44,8 @@ pub struct Runner<'a> {
     sessions: BTreeMap<SessionId, Session>,
     branches: BTreeMap<String, Pair>,
     marks: BTreeMap<String, Mark>,
+    /// The branches whose unlogged relations are surely as a clean stop saved them.
+    unchanged: BTreeSet<String>,
     pub steps: u64,
     pub tally: Tally,
 }
@@ -63,6 +66,7 @@ impl<'a> Runner<'a> {
             sessions: BTreeMap::new(),
             branches: BTreeMap::new(),
             marks: BTreeMap::new(),
+            unchanged: BTreeSet::new(),
             steps: 0,
             tally: Tally::default(),
         };
@@ -146,6 +150,14 @@ impl<'a> Runner<'a> {
     }
 
     async fn together(&mut self, statements: &[Statement], victim: Option<&str>) -> Result<bool> {
+        for statement in statements {
+            let branch = &statement.session.branch;
+            if self.unchanged.contains(branch)
+                && unlogged::may_change(named(&self.branches, branch)?, statement).await?
+            {
+                self.unchanged.remove(branch);
+            }
+        }
         let mut expectations = Vec::new();
         for Statement { session, sql } in statements {
             let expectation = self.session(session).await?.expect(sql).await?;
@@ -173,6 +185,7 @@ impl<'a> Runner<'a> {
     async fn stop(&mut self, branch: &str, forks: bool) -> Result<()> {
         let admin_url = self.silt(&format!("url {TENANT}/{branch} --admin")).await?;
         let pair = named(&self.branches, branch)?;
+        unlogged::fill_sentinel(pair).await?;
         let sizes = Sizes::read(pair).await?;
         let control = pair.connect_to_silt(CONTROL_DATABASE).await?;
         let read_at = control.value("select pg_current_wal_insert_lsn()").await?;
@@ -180,6 +193,7 @@ impl<'a> Runner<'a> {
         self.silt(&format!("compute stop {TENANT}/{branch}")).await?;
         self.forget_sessions(branch);
         self.reference_of(branch)?.stop()?;
+        self.unchanged.insert(branch.into());
         if forks {
             self.fork_stopped(branch).await?;
         }
@@ -221,6 +235,7 @@ impl<'a> Runner<'a> {
     /// Brings the reference to where a branch should be, now that its compute has crashed.
     async fn follow_restart(&mut self, branch: &str) -> Result<()> {
         self.reference_of(branch)?.restart().await?;
+        self.unchanged.remove(branch);
         self.forget_sessions(branch);
         sequences::align(&self.branches[branch], After::Crash).await
     }

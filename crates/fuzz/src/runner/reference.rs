@@ -2,9 +2,10 @@
 //!
 //! The reference is the writer's own pages, never what recovery makes of its WAL, since recovery
 //! can share a fault with Silt's replay. So a copy or a crash follows a checkpoint: nothing is
-//! replayed, open transactions abort, prepared ones stay, and unlogged tables become empty.
+//! replayed, open transactions abort, prepared ones stay, and unlogged tables become empty
+//! unless a fork is to keep them.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use silt_base::{Context, Error, Result};
@@ -57,8 +58,21 @@ impl Reference {
         self.0.start(SETTINGS)
     }
 
+    /// Starts a snapshot with the unlogged rows that it has. Recovery empties only those relations
+    /// whose init forks it finds.
+    pub fn start_with_unlogged_rows(&mut self) -> Result<()> {
+        let forks = init_forks(&self.0.data())?;
+        forks.iter().try_for_each(|fork| std::fs::rename(fork, fork.with_extension("aside")))?;
+        self.start()?;
+        Ok(forks.iter().try_for_each(|fork| std::fs::rename(fork.with_extension("aside"), fork))?)
+    }
+
     /// A stopped copy of this running server, whose sessions must be idle.
     pub async fn snapshot(&self) -> Result<Self> {
+        // An ordinary checkpoint leaves out the buffers of unlogged relations, but this one's does not.
+        let admin = self.connect("admin", CONTROL_DATABASE).await?;
+        admin.rows("create database flushing template template0 strategy file_copy").await?;
+        admin.rows("drop database flushing").await?;
         self.checkpoint().await?;
         self.copy()
     }
@@ -86,6 +100,19 @@ impl Reference {
     async fn checkpoint(&self) -> Result<()> {
         self.connect("admin", CONTROL_DATABASE).await?.rows("checkpoint").await.map(drop)
     }
+}
+
+fn init_forks(directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut forks = Vec::new();
+    for entry in directory.read_dir()? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            forks.extend(init_forks(&entry.path())?);
+        } else if entry.file_name().to_string_lossy().ends_with("_init") {
+            forks.push(entry.path());
+        }
+    }
+    Ok(forks)
 }
 
 /// Leaves out the lock file, and the caches that backends rename while they start.

@@ -52,8 +52,8 @@ pub enum Access {
 /// A data directory, less its paged files and its configuration files.
 #[derive(Clone, Debug)]
 pub struct Boot {
-    /// The shutdown checkpoint, after a rollback for each stale prepared transaction. A writer
-    /// appends it to the log at the snapshot's position.
+    /// The shutdown checkpoint, after a record about unlogged relations and a rollback for each stale
+    /// prepared transaction. A writer appends it to the log at the snapshot's position.
     pub run: Bytes,
     /// Where the log goes on after `run`.
     pub boundary: Boundary,
@@ -64,6 +64,8 @@ pub struct Boot {
     pub files: Vec<SmallFile>,
     /// Each open prepared transaction, with the bytes of its state.
     pub prepared: Vec<(u32, usize)>,
+    /// Whether Postgres is to log its first change to an unlogged relation.
+    pub logs_unlogged_changes: bool,
     pub postmaster_config: PostmasterConfig,
     /// A `backup_label` that leads a Postgres which began from the postmaster configuration to `run`.
     pub label: String,
@@ -153,11 +155,16 @@ impl Snapshot {
     pub fn boot(&self, access: Access, now: SystemTime) -> Boot {
         let (after, version) = (self.position(), self.control.version);
         let (mut run, mut last_start) = (Vec::new(), self.last_record.last_start);
-        for &xid in &self.stale_prepared {
-            let (record, end) =
-                (Ending::rollback_record(xid, last_start), after + run.len() as u64);
+        let mut push = |encode: &dyn Fn(Lsn) -> Vec<u8>| {
+            let (record, end) = (encode(last_start), after + run.len() as u64);
             run.extend(layout::lay_out(version, &record, end, self.control.system_identifier));
             last_start = layout::skip_header(end);
+        };
+        if let Some(record) = self.start_record() {
+            push(&|previous| record.encode(previous));
+        }
+        for &xid in &self.stale_prepared {
+            push(&|previous| Ending::rollback_record(xid, previous));
         }
         let end = after + run.len() as u64;
         let start = layout::skip_header(end);
@@ -190,6 +197,7 @@ impl Snapshot {
             ),
             files,
             prepared: self.keys(key::PREPARED).map(|(key, it)| (key.object, it.len())).collect(),
+            logs_unlogged_changes: self.logs_unlogged_changes,
             postmaster_config: PostmasterConfig {
                 version,
                 settings: pinned.chain(self.implied_settings()).collect(),

@@ -9,6 +9,7 @@ pub(crate) mod settings;
 mod snapshot;
 mod stop_log;
 mod toast;
+mod unlogged;
 
 pub use self::boot::{Access, Boot, PostmasterConfig, SmallFile, fixed_directories, lay_pieces};
 pub use self::export::Export;

@@ -25,8 +25,9 @@ pub const LOADED_DIRECTORIES_MAX: usize = 2 * DIRECTORIES_MAX;
 #[derive(Clone, Debug)]
 pub struct Snapshot {
     pub(super) last_record: Boundary,
-    /// Whether any stop so far has saved unlogged relations.
-    pub(super) has_had_marker: bool,
+    pub(super) stop: Option<CleanStop>,
+    /// See [`Self::log_unlogged_changes`].
+    pub(super) logs_unlogged_changes: bool,
     pub(super) control: Control,
     pub(super) counters: Counters,
     pub(super) next_xid: NextXid,
@@ -36,7 +37,7 @@ pub struct Snapshot {
     /// Those that have aborted and still have their state, as earlier releases allowed. Postgres
     /// would drop them without logging it. They are not in `skeleton`.
     pub(super) stale_prepared: Vec<u32>,
-    /// If a clean stop has saved unlogged relations just here, the epoch of those that count.
+    /// If the unlogged relations are as a clean stop saved them, the epoch of those that count.
     pub(super) unlogged_epoch: Option<Lsn>,
 }
 
@@ -97,11 +98,11 @@ impl Snapshot {
         let mut prepared = prepared_transactions(store, at, running, next_xid).await?;
         let stale_prepared = take_aborted(store, at, &mut prepared).await?;
         skeleton.extend(prepared);
-        let has_had_marker = stop.is_some();
-        let unlogged_epoch = stop.filter(|it| it.end == last_record.end).map(|it| it.epoch);
+        let unlogged_epoch = stop.and_then(|it| it.epoch_at(last_record.end));
         Ok(Self {
             last_record,
-            has_had_marker,
+            stop,
+            logs_unlogged_changes: false,
             control,
             counters,
             next_xid,
@@ -127,25 +128,6 @@ impl Snapshot {
     /// The end of the last record before the position that was asked for.
     pub fn position(&self) -> Lsn {
         self.last_record.end
-    }
-
-    /// Whether Postgres has crashed here, so that a start empties an unlogged relation. It may read the
-    /// sizes of all relations.
-    pub async fn resets_any(&self, store: &impl Store) -> Result<bool> {
-        let keys = self.skeleton.iter().map(|(key, _)| *key);
-        let is_unsaved = |key: &Key| key.kind == key::DATABASE && !self.has_unlogged_data();
-        for database in Vec::from_iter(keys.filter(is_unsaved).map(Database::of_key)) {
-            let (directory, mut next) = (database.path(self.control.version), Some(0));
-            while let Some(first) = next {
-                let listing =
-                    self.list(store, self.position(), &directory, first..=u32::MAX).await?;
-                if listing.files.iter().any(|file| file.is_reset) {
-                    return Ok(true);
-                }
-                next = listing.next_number;
-            }
-        }
-        Ok(false)
     }
 
     /// If not, [`Self::list`] reads nothing for it.

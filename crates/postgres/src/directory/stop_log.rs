@@ -2,7 +2,7 @@
 //! exact values of sequences, and the dead marks of TOAST indexes.
 //!
 //! Any prefix of it is safe. A logged page is true by itself, since Postgres has gone. Unlogged
-//! relations count only once the marker follows, and only while that is the last record.
+//! relations stop counting before the first of their pages, and count again once the marker follows.
 
 use bytes::Bytes;
 use silt_base::{Lsn, PostgresVersion};
@@ -23,6 +23,8 @@ pub struct StopLog {
     epoch: Lsn,
     /// Whether storage has, or is being given, any relation of that epoch.
     has_unlogged: bool,
+    /// Whether the relations of the stop before may still count.
+    may_be_unchanged: bool,
     /// The end of `run`.
     boundary: Boundary,
     run: Vec<u8>,
@@ -31,22 +33,18 @@ pub struct StopLog {
 }
 
 impl Snapshot {
-    /// Whether a clean stop has left unlogged relations here. The next record empties them.
-    pub fn has_unlogged_data(&self) -> bool {
-        self.unlogged_epoch.is_some()
-    }
-
-    /// The epoch of those relations, unless their stop vouches for their indexes. It takes no read.
+    /// The epoch of the saved unlogged relations, unless their stop vouches for their indexes. It takes no read.
     pub fn doubted_epoch(&self) -> Option<Lsn> {
         // Only an import's epoch ends where it begins, and its pages have been through no eviction.
+        // A start carries on only with relations that are not in doubt.
         self.unlogged_epoch
-            .filter(|&epoch| epoch != self.position())
+            .filter(|&epoch| epoch != self.position() && self.since_stop().is_none())
             .filter(|&epoch| !is_vouching(self.control.version, self.last_record, epoch))
     }
 
     /// A repair of those indexes begins only after a marker, and has ended before one that vouches.
     pub(crate) fn may_be_amid_repair(&self) -> bool {
-        self.has_had_marker && (!self.has_unlogged_data() || self.doubted_epoch().is_some())
+        self.stop.is_some() && (!self.has_unlogged_data() || self.doubted_epoch().is_some())
     }
 
     /// For the compute that started from this snapshot, and whose WAL ends at `shutdown`.
@@ -56,6 +54,7 @@ impl Snapshot {
             system_identifier: self.control.system_identifier,
             epoch: self.unlogged_epoch.unwrap_or(self.position()),
             has_unlogged: self.has_unlogged_data(),
+            may_be_unchanged: self.logs_unlogged_changes && self.has_unlogged_data(),
             boundary: shutdown,
             run: Vec::new(),
             relation: None,
@@ -67,6 +66,10 @@ impl StopLog {
     /// Names a file of an unlogged relation that has changed. All of its files but the init fork's
     /// must be named, before any of another relation.
     pub fn unlogged_file(&mut self, file: RelationPath, blocks: u32) {
+        // Reads and rollbacks change pages too, which the library does not log.
+        if std::mem::take(&mut self.may_be_unchanged) {
+            self.push(&StopRecord::Changed);
+        }
         if self.relation.is_some_and(|(relation, _)| relation != file.relation) {
             self.end_relation();
         }
@@ -178,6 +181,7 @@ mod tests {
                     system_identifier: 7,
                     epoch,
                     has_unlogged: true,
+                    may_be_unchanged: false,
                     boundary: Boundary { last_start: epoch, end },
                     run: Vec::new(),
                     relation: None,

@@ -136,7 +136,7 @@ impl<'a> Contents<'a> {
         contents.add_origins()?;
         contents.add_databases()?;
         if !contents.saved.is_empty() {
-            contents.add_item(&CleanStop { epoch: position, end: position });
+            contents.add_item(&CleanStop { epoch: position, end: position, since: None });
         }
         if !planted::is_on("import-takes-what-cannot-start") {
             contents.check_that_it_starts()?;

@@ -3,6 +3,7 @@
 //! Each has a version at every position where it changes, so Postgres can start anywhere without
 //! the log. They are split by how often they change.
 
+mod clean_stop;
 mod counters;
 mod fingerprint;
 mod origins;
@@ -15,6 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use silt_base::{Error, Key, Lsn, PostgresVersion, Result};
 
+pub use self::clean_stop::{CleanStop, SinceStop};
 pub use self::counters::{CommitTimeSpan, Counters, NextXid, follows};
 pub use self::fingerprint::Fingerprint;
 pub use self::origins::{Origins, Progress};
@@ -68,6 +70,7 @@ macro_rules! items {
     )*};
 }
 
+// `CleanStop` has number 24.
 items!(
     0 => Control,
     1 => Counters,
@@ -76,7 +79,6 @@ items!(
     4 => LastRecord,
     5 => ClockSteps,
     16 => Running,
-    24 => CleanStop,
     17 => Misdating,
     18 => Origins
 );
@@ -179,18 +181,6 @@ impl From<LastRecord> for Boundary {
     fn from(record: LastRecord) -> Self {
         Self { last_start: Lsn(record.end.saturating_sub(record.length)), end: Lsn(record.end) }
     }
-}
-
-/// The last clean stop that saved unlogged relations. It counts only while `end` is the end of the
-/// last record, so the checkpoint with which the next compute starts voids it. It can be absent.
-///
-/// An *epoch* is a series of computes with no crash between them, and is named by the LSN at which
-/// the first started. Each relation is saved with its epoch. Those of any other have been through a
-/// crash since, and are reset, whatever pages storage still has of them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CleanStop {
-    pub epoch: Lsn,
-    pub end: Lsn,
 }
 
 /// The length of a fork in blocks, as it is stored.

@@ -7,7 +7,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use silt_base::{Context, Error, Lsn, PostgresVersion, Result};
 
 use super::directories::Directories;
-use super::effect::{Effect, TransactionEffect};
+use super::effect::{Effect, StopRecord, TransactionEffect};
 use super::frame::Framer;
 use super::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
 use super::long_record::{self, Attempt};
@@ -45,6 +45,8 @@ pub struct WalValidator {
     /// The last record that was shortened, and so begins later than Postgres thinks.
     moved: Option<Moved>,
     phase: Phase,
+    /// Whether every node can read [`StopRecord::Changed`].
+    logs_unlogged_changes: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,6 +78,7 @@ impl WalValidator {
             directories,
             moved,
             phase,
+            logs_unlogged_changes: false,
         }
     }
 
@@ -84,6 +87,7 @@ impl WalValidator {
         let mut validator = Self::new(boot.postmaster_config.version, boot.boundary);
         boot.prepared.iter().for_each(|&(xid, bytes)| validator.prepares.inherit(xid, bytes));
         validator.directories = Directories::inherit(boot.directory_keys.iter().copied());
+        validator.logs_unlogged_changes = boot.logs_unlogged_changes;
         validator
     }
 
@@ -139,7 +143,12 @@ impl WalValidator {
             let Boundary { last_start, end } = frame.boundary;
             let (is_awaited, effect) = check(self.version, frame.record, &mut self.translator)
                 .context(format_args!("refusing the log record at {last_start}"))?;
-            if self.phase == Phase::ShutDown || matches!(effect, Effect::CleanStop(_)) {
+            let is_hosts = match effect {
+                Effect::CleanStop(StopRecord::Changed) => !self.logs_unlogged_changes,
+                Effect::CleanStop(_) => true,
+                _ => false,
+            };
+            if is_hosts || self.phase == Phase::ShutDown {
                 return Err(Error::invalid("only the host may write the records of a clean stop"));
             } else if self.phase == Phase::Stopping && is_shutdown(&effect) {
                 self.phase = Phase::ShutDown;
@@ -240,7 +249,6 @@ mod tests {
 
     use super::*;
     use crate::wal::checkpoint::Checkpoint;
-    use crate::wal::effect::StopRecord;
 
     const START: Boundary = Boundary { last_start: Lsn(0x100_0028), end: Lsn(0x100_0100) };
 
@@ -256,6 +264,13 @@ mod tests {
         let marker = |previous| StopRecord::Marker { epoch: START.end }.encode(previous);
         let refusal = write(&mut WalValidator::new(V15, START), marker).unwrap_err();
         assert!(refusal.to_string().contains("only the host"), "{refusal}");
+
+        let change = |previous| StopRecord::Changed.encode(previous);
+        write(&mut WalValidator::new(V15, START), change).unwrap_err();
+        let mut logging =
+            WalValidator { logs_unlogged_changes: true, ..WalValidator::new(V15, START) };
+        write(&mut logging, change).unwrap();
+        write(&mut logging, marker).unwrap_err();
 
         let shutdown = |previous| Checkpoint::placeholder().shutdown_record(previous);
         let mut validator = WalValidator::new(V15, START);

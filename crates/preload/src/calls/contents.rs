@@ -10,7 +10,7 @@ use rustix::io::{Errno, Result};
 use super::names::describe;
 use crate::compute::Compute;
 use crate::descriptors::{self, Descriptor, Target};
-use crate::query_texts;
+use crate::{postgres, query_texts};
 
 interpose! { compute;
     fn [pread, pread64](file: c_int, buffer: *mut c_void, length: usize, offset: off_t) -> isize {
@@ -63,6 +63,9 @@ interpose! { compute;
     }
 
     fn [lseek, lseek64](file: c_int, offset: off_t, whence: c_int) -> off_t {
+        if is_unlogged_in_vacuum(compute, file) {
+            super::unlogged::note_change(compute);
+        }
         with(file, |it| seek(compute, it, offset, whence))
     }
 
@@ -154,6 +157,18 @@ fn with<T>(file: c_int, work: impl FnOnce(&mut Descriptor) -> Result<T>) -> Opti
 
 fn is_wal(file: c_int) -> bool {
     with(file, |it| Ok(matches!(it.target, Target::Wal(_)))) == Some(Ok(true))
+}
+
+/// A vacuum begins by asking for its table's length, and passes no hook of Postgres's before that.
+fn is_unlogged_in_vacuum(compute: &Compute, file: c_int) -> bool {
+    let is_unlogged = |it: &mut Descriptor| match &it.target {
+        Target::Paged(paged) => compute.files.is_unlogged(paged.id),
+        _ => Ok(false),
+    };
+    super::unlogged::is_awaited(compute)
+        && postgres::unlogged::is_vacuuming()
+        && !postgres::is_in_critical_section()
+        && with(file, is_unlogged) == Some(Ok(true))
 }
 
 fn unsigned(offset: off_t) -> Result<u64> {

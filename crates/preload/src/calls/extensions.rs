@@ -72,6 +72,9 @@ unsafe extern "C" fn on_utility(
     if statements::IRREVOCABLE.contains(&command) {
         unsafe { super::transactions::begin_commit(Commit::Irrevocable) };
     }
+    if let Some(compute) = super::COMPUTE.get() {
+        unsafe { super::unlogged::before_utility(compute, statement, command) };
+    }
     let is_creating = command == c"CREATE EXTENSION";
     IS_CREATING.store(is_creating, Relaxed);
     super::databases::begin_command(command);

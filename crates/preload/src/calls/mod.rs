@@ -50,6 +50,7 @@ mod statements;
 mod streams;
 mod system_v;
 mod transactions;
+mod unlogged;
 
 use std::ffi::{CStr, c_char, c_void};
 use std::sync::OnceLock;

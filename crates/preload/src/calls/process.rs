@@ -137,6 +137,7 @@ interpose! { compute;
 
     fn [send](socket: c_int, bytes: *const c_void, length: usize, flags: c_int) -> isize {
         (compute.sessions.is_client(socket) && length > 0).then(|| {
+            super::unlogged::before_reply(compute);
             let client = BorrowedFd::borrow_raw(socket);
             let flags = SendFlags::from_bits_retain(flags as u32);
             let send = |bytes: &[u8]| rustix::net::send(client, bytes, flags);

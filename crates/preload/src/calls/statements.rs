@@ -20,7 +20,11 @@ unsafe extern "C" fn on_execution(query: *mut c_void, flags: c_int) {
     let start = || unsafe { NEXT_HOOK.wait()(query, flags) };
     let Some(compute) = COMPUTE.get() else { return start() };
     compute.sessions.note(Event::Execution);
-    super::sequences::around_start(compute, unsafe { statements::changes_rows(query) }, start);
+    let is_change = unsafe { statements::changes_rows(query) };
+    if is_change {
+        unsafe { super::unlogged::before_write(compute) };
+    }
+    super::sequences::around_start(compute, is_change, start);
 }
 
 interpose! { compute;

@@ -5,7 +5,7 @@ use std::ffi::{c_int, c_void};
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 
-use super::{COMPUTE, sequences};
+use super::{COMPUTE, sequences, unlogged};
 use crate::compute::Compute;
 use crate::limits::SUBTRANSACTION_BYTES;
 use crate::postgres::{self, ObjectHook, standby};
@@ -41,7 +41,9 @@ unsafe extern "C" fn on_transaction(event: c_int, _: *mut c_void) {
         super::databases::end_command();
     }
     if matches!(event, PRE_COMMIT | PRE_PREPARE) {
+        unsafe { unlogged::before_commit(compute, event == PRE_PREPARE) };
         while let Some((relation, bytes)) = compute.next_init_fork() {
+            unsafe { unlogged::note_change(compute) };
             unsafe { postgres::init_forks::log_pages(relation, bytes) };
         }
     }
@@ -50,6 +52,7 @@ unsafe extern "C" fn on_transaction(event: c_int, _: *mut c_void) {
     }
     if event <= PREPARE {
         sequences::end_transaction();
+        unsafe { unlogged::end_transaction(compute, event == ABORT) };
         let has_commit_record = event == COMMIT && postgres::has_transaction_id();
         let end = if has_commit_record { note_commit(compute) } else { Event::TransactionEnd };
         compute.sessions.note(end);
@@ -124,6 +127,7 @@ unsafe extern "C" fn on_object(
         && let Some(compute) = COMPUTE.get()
     {
         sequences::before_call(compute, id);
+        unsafe { unlogged::before_call(compute, id) };
         if id == standby::LAST_REPLAY_LSN && standby::is_standby() {
             standby::show_as_replayed(compute.control.shown_lsn.load(SeqCst));
         }

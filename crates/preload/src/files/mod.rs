@@ -84,7 +84,8 @@ impl<H: Host> Files<H> {
         self.scratch.lock().paths().filter_map(name).collect()
     }
 
-    fn is_unlogged(&self, file: FileId) -> Result<bool> {
+    /// Whether the file is a fork of a relation that has an init fork.
+    pub fn is_unlogged(&self, file: FileId) -> Result<bool> {
         let locked = self.scratch.lock();
         let relation = PagedPath::parse(&locked.path(file)?).and_then(|it| it.relation());
         Ok(relation.is_some_and(|it| locked.find(&format!("{it}{INIT_FORK_SUFFIX}")).is_some()))

@@ -50,6 +50,11 @@ pub fn holds_off_interrupts() -> bool {
     value(c"InterruptHoldoffCount").is_some_and(|count| count > c_int::from(major() >= 18))
 }
 
+/// Whether Postgres is in no critical section, under no lightweight lock, and not handling an error.
+pub fn is_outside_all_locks() -> bool {
+    !is_in_critical_section() && !is_set(c"InterruptHoldoffCount")
+}
+
 /// Ends the read or write of a shared buffer, if this call was part of one, so that others can try.
 ///
 /// Postgres would do so as the transaction aborts. But 15 remembers only its latest buffer, and

@@ -43,6 +43,9 @@ pub struct ComputeSpec {
     /// Every node keeps the progress of replication origins, and always will.
     #[serde(default)]
     pub follows_origins: bool,
+    /// Every node can read the record of a first change to an unlogged relation, and always will.
+    #[serde(default)]
+    pub logs_unlogged_changes: bool,
     /// The term of a claim whose holder has let go, or zero.
     pub released_claim: Term,
     /// Another host can be asked. One that is short of memory then answers `Conflict` soon, and

@@ -77,6 +77,7 @@ impl Waker {
             has_superuser,
             is_app_ordinary,
             follows_origins: version >= ClusterVersion::RECORDED_ENDINGS,
+            logs_unlogged_changes: version >= ClusterVersion::FAITHFUL_COPIES,
             is_disposable: false,
             released_claim: Term(0),
             may_decline,

@@ -1,5 +1,6 @@
 //! The records that a compute's host adds after Postgres's shutdown checkpoint, for what Postgres
-//! has written to its files and not to its WAL. `directory::StopLog` makes them.
+//! has written to its files and not to its WAL. `directory::StopLog` makes them. Three more say
+//! what has become of the saved unlogged relations, and are written only from cluster version 7 on.
 
 use serde::{Deserialize, Serialize};
 use silt_base::{Error, Lsn, Result};
@@ -22,6 +23,12 @@ pub enum StopRecord {
     Relation { relation: RelationFile, blocks: [Option<u32>; 3], epoch: Lsn },
     /// All are saved. See [`crate::state::CleanStop`].
     Marker { epoch: Lsn },
+    /// Comes before the first checkpoint of a compute that starts with the saved relations.
+    Resumed { epoch: Lsn },
+    /// Comes before that of a compute that starts without them.
+    Emptied,
+    /// An unlogged relation differs from what is saved. The library inside Postgres writes this one.
+    Changed,
 }
 
 /// A whole page, which is encoded as an LZ4 block.

@@ -75,7 +75,7 @@ async fn a_crash_empties_unlogged_tables_and_no_later_stop_brings_rows_back() {
 
     let session = stopped(&cluster).await;
     assert_eq!(session.value("select nextval('invoices'), count(*) from jobs").await, "2|1000");
-    assert_eq!(fork(&cluster, "of-awake", "").await.number(COUNT).await, 0);
+    assert_eq!(fork(&cluster, "of-awake", "").await.number(COUNT).await, 1000);
     let session = killed(&cluster).await;
     assert!(session.number("select nextval('invoices')").await > 2);
     // Storage still has the pages of `jobs`, which this compute never looks at.

@@ -33,6 +33,7 @@ mod stale_pages;
 mod stalled_stops;
 mod stopped_branches;
 mod thaws;
+mod unlogged_forks;
 mod warm_starts;
 
 use std::fs;

@@ -1,0 +1,116 @@
+//! Asks Postgres which relations are unlogged and which of them a transaction has locked, and has it
+//! log a change to one.
+
+use std::ffi::{c_int, c_void};
+use std::ptr::null_mut;
+
+use super::{function, major, variable};
+
+/// Those of `lockdefs.h` that matter here.
+#[derive(Clone, Copy)]
+pub enum LockMode {
+    AccessShare = 1,
+    RowShare = 2,
+    RowExclusive = 3,
+    AccessExclusive = 8,
+}
+
+/// Calls `found` with the OID and the `relkind` of each unlogged relation of this database.
+///
+/// # Safety
+/// Only in a transaction that may read the catalogs. Postgres may leave by `longjmp`.
+pub unsafe fn scan_relations(mut found: impl FnMut(u32, u8)) {
+    /// `HeapTupleData`.
+    #[repr(C)]
+    struct Tuple {
+        _length_place_and_table: [u32; 4],
+        header: *const u8,
+    }
+    const PG_CLASS: u32 = 1259;
+    /// The place of `t_hoff` in a tuple's header.
+    const COLUMNS_OFFSET_AT: usize = 22;
+    const LOCK: c_int = LockMode::AccessShare as c_int;
+    type Handle = *mut c_void;
+    // The place of `relpersistence` in `FormData_pg_class`. `relkind` follows it.
+    let persistence_at = if major() >= 18 { 118 } else { 114 };
+    // SAFETY: as for this function, and these are their types in `table.h` and `genam.h`.
+    unsafe {
+        let table = call!(c"table_open"(PG_CLASS => u32, LOCK => c_int) -> Handle);
+        let scan = call!(c"systable_beginscan"(table => Handle, 0 => u32, false => bool,
+            null_mut() => Handle, 0 => c_int, null_mut() => Handle) -> Handle);
+        while let Some(tuple) = call!(c"systable_getnext"(scan => Handle) -> *const Tuple).as_ref()
+        {
+            let row = tuple.header.add(tuple.header.add(COLUMNS_OFFSET_AT).read().into());
+            if let [b'u', kind] = row.add(persistence_at).cast::<[u8; 2]>().read() {
+                found(row.cast::<u32>().read(), kind);
+            }
+        }
+        call!(c"systable_endscan"(scan => Handle) -> ());
+        call!(c"table_close"(table => Handle, LOCK => c_int) -> ());
+    }
+}
+
+/// This process's database, or zero.
+pub fn database() -> u32 {
+    // SAFETY: this is its type in `miscadmin.h`.
+    unsafe { variable::<u32>(c"MyDatabaseId").read() }
+}
+
+/// Whether this process holds exactly that lock. It looks only at its own memory.
+pub fn holds_lock(database: u32, relation: u32, mode: LockMode) -> bool {
+    /// `LOCKTAG`.
+    #[repr(C)]
+    struct Tag {
+        object: [u32; 3],
+        unused: u16,
+        kind: u8,
+        method: u8,
+    }
+    let tag = Tag { object: [database, relation, 0], unused: 0, kind: 0, method: 1 };
+    // SAFETY: this is its type in `lock.h`. Before 17 it does not look at the last argument.
+    unsafe {
+        call!(c"LockHeldByMe"(&tag => *const Tag, mode as c_int => c_int, false => bool) -> bool)
+    }
+}
+
+/// Whether this process is in a `VACUUM` without `FULL`, which autovacuum's are too.
+pub fn is_vacuuming() -> bool {
+    /// The place of `statusFlags` in `PGPROC`, from 15 to 18.
+    const FLAGS_AT: usize = 148;
+    const PROC_IN_VACUUM: u8 = 2;
+    static ADDRESS: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
+    let address = *ADDRESS.get_or_init(|| variable::<*const u8>(c"MyProc") as usize);
+    // SAFETY: this is its type in `proc.h`, and only this process changes the flags.
+    unsafe {
+        let process = (address as *const *const u8).read();
+        !process.is_null() && process.add(FLAGS_AT).read() & PROC_IN_VACUUM != 0
+    }
+}
+
+/// Whether `log_statement = mod` would log the statement, as it does DDL, `TRUNCATE` and `COPY FROM`.
+///
+/// # Safety
+/// `statement` is the one that Postgres has given the utility hook.
+pub unsafe fn is_modifying(statement: *mut c_void) -> bool {
+    const LOGSTMT_ALL: c_int = 3;
+    // SAFETY: this is its type in `utility.h`.
+    unsafe { call!(c"GetCommandLogLevel"(statement => *mut c_void) -> c_int) != LOGSTMT_ALL }
+}
+
+/// Writes the record that storage knows as `StopRecord::Changed`, and returns once a quorum has it.
+///
+/// # Safety
+/// Only on a writer, outside a critical section, and with none of the library's locks held. Postgres
+/// may leave by `longjmp`.
+pub unsafe fn log_change() {
+    const XLOG_MANAGER: u8 = 0;
+    const CLEAN_STOP: u8 = 0xC0;
+    static CHANGED: u8 = 5;
+    // SAFETY: as for this function, and these are their types in `xloginsert.h` and `xlog.h`.
+    unsafe {
+        call!(c"XLogBeginInsert"() -> ());
+        call!(c"XLogRegisterData"(&CHANGED => *const u8, 1 => u32) -> ());
+        let end = call!(c"XLogInsert"(XLOG_MANAGER => u8, CLEAN_STOP => u8) -> u64);
+        call!(c"XLogFlush"(end => u64) -> ());
+    }
+}

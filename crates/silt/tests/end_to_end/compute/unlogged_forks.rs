@@ -1,0 +1,128 @@
+//! A fork has the unlogged rows of its parent's last clean stop until the parent changes any, and
+//! then has none.
+
+use silt_testkit::{Cluster, Session};
+
+const SCHEMA: &str =
+    "create unlogged table seeds (n int primary key) with (autovacuum_enabled = off);
+    insert into seeds select generate_series(1, 1000);
+    create unlogged table other (n int, big text) with (autovacuum_enabled = off);
+    insert into other values (1);
+    create unlogged sequence tickets;
+    create table orders (id serial, n int);
+    create table numbered (id int generated always as identity, n int check (n > 0));
+    alter sequence numbered_id_seq set unlogged;
+    create table parts (n int) partition by list (n);
+    create table logged_part partition of parts for values in (1);
+    create unlogged table unlogged_part partition of parts for values in (2)";
+/// By scan and by index.
+const SEEDS: &str = "set enable_seqscan = off;
+    select (select count(*) from seeds), (select count(*) from seeds where n > 0)";
+const ALL: &str = "1000|1000";
+const NONE: &str = "0|0";
+
+async fn seeded(cluster: &Cluster) {
+    cluster.create_tenant("shop").await.execute(SCHEMA).await;
+}
+
+/// Stops `shop/main` cleanly, and connects to its next compute.
+async fn woken(cluster: &Cluster) -> Session {
+    cluster.silt("compute stop shop/main").await;
+    cluster.connect("shop/main").await
+}
+
+async fn seeds_of_fork(cluster: &Cluster, options: &str) -> String {
+    cluster.silt(&format!("branch create shop/fork {options}")).await;
+    let seeds = cluster.connect("shop/fork").await.value(SEEDS).await;
+    cluster.silt("branch delete shop/fork --purge").await;
+    seeds
+}
+
+#[tokio::test]
+async fn a_fork_has_the_saved_rows_while_its_parent_only_reads_them() {
+    let cluster = Cluster::start().await;
+    seeded(&cluster).await;
+    let session = woken(&cluster).await;
+    for statement in [
+        "select count(*) from seeds",
+        "select * from pg_sequences, tickets",
+        "analyze seeds",
+        "insert into orders (n) select n from seeds",
+        "insert into parts values (1)",
+        "create index on orders (n); truncate orders",
+        "vacuum (freeze) orders",
+        "begin; delete from seeds; create index on other (n); rollback",
+        "begin; insert into orders default values; prepare transaction 'logged'",
+        "commit prepared 'logged'",
+        "begin; delete from seeds where n > 10",
+    ] {
+        session.execute(statement).await;
+        assert_eq!(seeds_of_fork(&cluster, "").await, ALL, "after {statement}");
+    }
+    let before = cluster.lsn("shop/main").await;
+    session.execute("commit").await;
+    assert_eq!(seeds_of_fork(&cluster, "").await, NONE);
+
+    // A running fork passes them on in the same way, and its own stop adds to them.
+    cluster.silt(&format!("branch create shop/child --at {before}")).await;
+    let child = cluster.connect("shop/child").await;
+    child.execute("insert into orders default values").await;
+    assert_eq!(seeds_of_fork(&cluster, "--from child").await, ALL);
+    child.execute("insert into other values (2)").await;
+    cluster.silt("compute stop shop/child").await;
+    let child = cluster.connect("shop/child").await;
+    assert_eq!(child.value("select sum(other.n) from other, seeds").await, "3000");
+
+    // A crash takes them though none has changed, and later forks do not get them back.
+    cluster.silt("compute stop shop/child --kill").await;
+    let child = cluster.connect("shop/child").await;
+    assert_eq!(child.value(SEEDS).await, NONE);
+    assert_eq!(seeds_of_fork(&cluster, "--from child").await, NONE);
+    assert_eq!(woken(&cluster).await.value(SEEDS).await, "10|10");
+}
+
+#[tokio::test]
+async fn the_first_change_to_any_unlogged_relation_voids_all_saved_rows() {
+    let cluster = Cluster::start().await;
+    seeded(&cluster).await;
+    for change in [
+        "insert into other values (2, repeat('x', 1000000))",
+        "set synchronous_commit = off; update other set n = 3",
+        "insert into parts values (2)",
+        "with gone as (delete from other where big is null) select",
+        "create index on other (n)",
+        "reindex table concurrently other",
+        "truncate other",
+        "vacuum other",
+        "vacuum full other",
+        "alter table other set logged",
+        "alter table other set unlogged",
+        "drop table other",
+        "select nextval('tickets')",
+        "begin; select setval('tickets', 50)",
+        "begin; insert into numbered (n) values (1)",
+        "do $$ begin perform nextval('tickets'); rollback; end $$",
+        "alter sequence tickets restart",
+        "alter sequence tickets set logged",
+        "begin; select from seeds where n = 1 for update; prepare transaction 'lock'",
+        "commit prepared 'lock'",
+    ] {
+        let session = woken(&cluster).await;
+        assert_eq!(seeds_of_fork(&cluster, "").await, ALL, "before {change}");
+        session.execute(change).await;
+        assert_eq!(seeds_of_fork(&cluster, "").await, NONE, "after {change}");
+    }
+
+    let session = woken(&cluster).await;
+    session.try_rows("insert into numbered (n) values (0)").await.unwrap_err();
+    session.execute("select").await;
+    assert_eq!(seeds_of_fork(&cluster, "").await, NONE, "after a draw that failed");
+
+    session.execute("create database second").await;
+    let second = cluster.url("shop/main --admin").await.replace("/app", "/second");
+    Session::connect(&second).await.execute("create unlogged table far (n int)").await;
+    let session = woken(&cluster).await;
+    Session::connect(&second).await.execute("insert into far values (1)").await;
+    assert_eq!(seeds_of_fork(&cluster, "").await, NONE, "after a change in another database");
+    assert_eq!(session.value(SEEDS).await, ALL);
+}
