@@ -23,6 +23,7 @@ use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+pub use self::start::StartProgress;
 use crate::legacy::{HostIdentity, Repair, STOPS_OF_0_2};
 use crate::metrics::METRICS;
 use crate::options::Options;

@@ -59,8 +59,10 @@ pub struct CleanStop<'a> {
 impl CleanStop<'_> {
     /// Whether a stop that saves nothing could empty an unlogged relation.
     pub fn has_unlogged_data(&self) -> bool {
+        let control = &self.postmaster.control;
         self.requests.snapshot.has_unlogged_data()
-            || self.postmaster.control.has_unlogged_relations.load(Relaxed) != 0
+            || control.has_unlogged_relations.load(Relaxed) != 0
+                && control.awaits_unlogged_change.load(Relaxed) == 0
     }
 
     /// Whether all that [`Self::run`] needs for unlogged relations is there. Postgres cannot come

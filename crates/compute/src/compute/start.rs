@@ -1,5 +1,6 @@
 //! The start of a compute: its election, its first checkpoint and its Postgres.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::{Instant, SystemTime};
@@ -25,6 +26,15 @@ use crate::session::Sessions;
 use crate::storage::{self, Storage};
 use crate::termination::Termination;
 use crate::wal::{self, Role, Wal};
+
+/// What a start has done so far, which its host must know even if the start fails.
+#[derive(Default)]
+pub struct StartProgress {
+    /// Set before Postgres starts, if the compute writes.
+    pub elected: SetOnce<Writer>,
+    /// Set before it logs a record after which only its own stop can save the unlogged rows again.
+    pub has_taken_over_rows: AtomicBool,
+}
 
 /// The moment of its timeline at which a compute begins. It is also the first floor.
 struct Origin {
@@ -101,18 +111,19 @@ impl Compute {
         host: &HostServices,
         dialer: &Dialer,
         closing: Termination,
-        elected: &SetOnce<Writer>,
+        progress: &StartProgress,
     ) -> Result<Arc<Self>> {
         let claim = Waited::during(Box::pin(Origin::claim(spec, host, dialer)));
         let (origin, opening) = closing.interrupt(claim).await?;
         let origin = origin?;
-        origin.role.writer().map(|writer| elected.set(writer.clone()));
+        origin.role.writer().map(|writer| progress.elected.set(writer.clone()));
         let spare = closing.interrupt(host.spares.take(&origin.boot.postmaster_config)).await??;
         let launch = Self::launch(spec, host, origin, spare, closing.clone());
         let compute = closing.interrupt(launch).await??;
         if compute.wal.writer().is_some() && compute.requests.snapshot.has_unlogged_data() {
             // Below cluster version 7, changes to that data need no WAL. So no client may come while
             // a crash could still lose the checkpoint, and bring the saved data back.
+            progress.has_taken_over_rows.store(true, SeqCst);
             compute.wal.release()?;
             compute.wal.save().await?;
         }

@@ -84,7 +84,7 @@ async fn admit(entry: &Entry, request: &SessionRequest) -> Result<Session> {
     }
     let mut is_confirmed = false;
     let confirm_early = async {
-        is_confirmed = entry.elected.wait().await.confirm().await.is_ok();
+        is_confirmed = entry.progress.elected.wait().await.confirm().await.is_ok();
         std::future::pending().await
     };
     let compute = tokio::select! {

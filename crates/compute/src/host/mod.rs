@@ -14,6 +14,7 @@ mod scratches;
 mod server_logs;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use futures::future::LocalBoxFuture;
@@ -171,7 +172,7 @@ impl Host {
                     &self.services,
                     &dialer,
                     entry.closing.clone(),
-                    &entry.elected,
+                    &entry.progress,
                 )
                 .await?,
             ))
@@ -200,6 +201,9 @@ impl Host {
             }
             Err(error) => {
                 tracing::warn!(compute = spec.label, %error, "cannot start");
+                let has_lost = entry.progress.has_taken_over_rows.load(SeqCst);
+                let loss = has_lost.then(|| compute::unlogged_data_lost(&error));
+                entry.kept.set(loss.map_or(Ok(()), Err)).ok();
                 entry.announce(Err(error.clone()));
                 error
             }

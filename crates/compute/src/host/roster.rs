@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use silt_base::{ComputeId, Error, Result, TimelineId};
-use silt_log_client::Writer;
 use silt_wire::protocol::compute::host_is_stopping;
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
-use crate::compute::Compute;
+use crate::compute::{Compute, StartProgress};
 use crate::session::over;
 use crate::termination::Termination;
 
@@ -27,9 +26,8 @@ pub struct Entry {
     pub closing: Termination,
     /// Cancelled if the compute is to stop without saving what is unsaved.
     pub killed: CancellationToken,
-    /// Set before Postgres starts, if the compute writes.
-    pub elected: SetOnce<Writer>,
-    /// Whether its end has kept its unlogged data. Set before it is silenced, if it has started.
+    pub progress: StartProgress,
+    /// Whether its end has kept its unlogged data. Set before it is silenced.
     pub kept: SetOnce<Result<()>>,
     start: SetOnce<Result<Arc<Compute>>>,
     /// Cancelled once it can neither answer a client nor write WAL. Its processes may still be there.

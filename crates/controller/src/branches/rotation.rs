@@ -63,8 +63,7 @@ impl Branches {
     pub async fn end_sessions(&self, timeline: TimelineRef, old: &[ComputeId]) -> Result<()> {
         let slots = self.rows.all(Slot::of(timeline.id)).await?;
         let doomed = slots.iter().flat_map(Slot::computes).filter(|it| old.contains(&it.id));
-        let stops =
-            join_all(doomed.map(|compute| self.computes.stop_unless_stalled(compute))).await;
+        let stops = join_all(doomed.map(|compute| self.computes.end_sessions(compute))).await;
         stops.into_iter().collect::<Result<()>>()?;
         let Some(timeline) = self.rows.get(&Timeline::at(timeline)).await? else { return Ok(()) };
         if timeline.is_ended {

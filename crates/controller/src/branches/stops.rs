@@ -4,7 +4,6 @@ use std::ops::ControlFlow::{Break, Continue};
 
 use futures::future::join_all;
 use silt_base::{Context, Error, ErrorKind, Result};
-use silt_wire::protocol::compute::unlogged_data_lost;
 
 use super::{BranchPath, Branches};
 use crate::computes::Unlogged;
@@ -57,10 +56,8 @@ impl Branches {
             && let Some(timeline) = self.rows.get(&Timeline::at(timeline)).await?
             && (timeline.may_have_crashed || is_in_doubt)
         {
-            let has_lost = Box::pin(self.has_lost_rows(&timeline, None)).await;
-            let has_lost =
-                has_lost.context("it has stopped, but may not have saved unlogged tables")?;
-            loss = has_lost.then(|| unlogged_data_lost("it crashed, or its host is lost"));
+            let judged = Box::pin(self.loss_by_last_stop(&timeline)).await;
+            loss = judged.context("it has stopped, but may not have saved unlogged tables")?;
         }
         let made = &loss.map(|loss| loss.to_string());
         let record = self.rows.transact(|transaction| async move {

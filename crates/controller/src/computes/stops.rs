@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use silt_base::{Error, ErrorKind, Result, TimelineId};
+use silt_wire::Role;
+use silt_wire::protocol::compute::ComputeInfo;
 use tokio::time::sleep;
 
 use super::{Computes, Ending, PROMPT_ANSWER};
@@ -18,6 +20,8 @@ const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const OUTCOME_PATIENCE: Duration = Duration::from_secs(25);
 const STILL_STOPPING: &str =
     "the compute is still stopping; `silt compute stop --kill` would crash it";
+const STALLED: &str = "Postgres does not shut down, and a kill would empty its unlogged tables. The \
+    change takes effect once it has stopped; `silt compute stop --kill` gives up those rows";
 /// A host that has died counts as down sooner than this.
 const SILENCE_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -26,6 +30,14 @@ pub enum Unlogged {
     Saved,
     InDoubt,
     Lost(Error),
+}
+
+/// What becomes of a stop that makes no progress.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OnStall {
+    Kill,
+    /// It is killed only if it has no unlogged data.
+    SpareRows,
 }
 
 impl Computes {
@@ -51,26 +63,43 @@ impl Computes {
     }
 
     /// Like a clean [`Self::stop`], for a compute that is about to be fenced. It waits for as long as
-    /// the stop advances, and kills one that stalls.
+    /// the stop advances, and kills one that stalls. If that would cost unlogged rows, it fails as
+    /// `Busy` instead, and the stop goes on.
     pub async fn stop_unless_stalled(&self, compute: &Compute) -> Result<()> {
         loop {
-            let stopped = self.try_stop_unless_stalled(compute).await;
+            let stopped = self.try_stop_unless_stalled(compute, OnStall::SpareRows).await;
             if stopped != Err(Error::busy(STILL_STOPPING)) {
                 return stopped;
             }
         }
     }
 
+    /// Like [`Self::stop_unless_stalled`], where only the sessions must end. A stop begins with that.
+    pub async fn end_sessions(&self, compute: &Compute) -> Result<()> {
+        match self.stop_unless_stalled(compute).await {
+            Err(error) if error == Error::busy(STALLED) => Ok(()),
+            stopped => stopped,
+        }
+    }
+
     /// Gives up waiting after [`OUTCOME_PATIENCE`].
-    async fn try_stop_unless_stalled(&self, compute: &Compute) -> Result<()> {
+    async fn try_stop_unless_stalled(&self, compute: &Compute, on_stall: OnStall) -> Result<()> {
         tokio::select! {
             stopped = self.stop(compute, false) => stopped,
-            () = self.until_stalled(compute) => {
+            info = self.until_stalled(compute) => {
+                if info.has_unlogged_data && on_stall == OnStall::SpareRows {
+                    return Err(Error::busy(STALLED));
+                }
                 tracing::warn!(compute = %compute.id, "its stop has stalled, so it is killed");
                 self.record_doubt(compute).await?;
                 self.stop(compute, true).await
             }
         }
+    }
+
+    /// Whether any host counts as down, and so may still have a stop to finish.
+    pub fn is_any_host_down(&self) -> bool {
+        self.nodes.roster().all().any(|node| node.row.role == Role::Compute && node.is_down())
     }
 
     /// Whether a compute on a broken host still does its work. The host may then only be starved.
@@ -92,7 +121,7 @@ impl Computes {
             Ok(info) if host.may_be_starved() && !info.has_unlogged_data => {
                 self.stop(compute, true).await
             }
-            _ => self.try_stop_unless_stalled(compute).await,
+            _ => self.try_stop_unless_stalled(compute, OnStall::Kill).await,
         }
     }
 
@@ -104,7 +133,10 @@ impl Computes {
             stopped = self.stop_unless_stalled(writer) => stopped,
             silence = self.until_silent(writer) => Err(silence),
         };
-        if stopped.is_ok() { Ok(()) } else { self.record_doubt(writer).await }
+        match stopped {
+            Err(error) if error != Error::busy(STALLED) => self.record_doubt(writer).await,
+            stopped => stopped,
+        }
     }
 
     async fn stop_and_tell_loss(&self, compute: &Compute, kill: bool) -> Result<Unlogged> {
@@ -173,7 +205,7 @@ impl Computes {
         }
     }
 
-    async fn until_stalled(&self, compute: &Compute) {
+    async fn until_stalled(&self, compute: &Compute) -> ComputeInfo {
         let host = self.host(compute).with_timeout(PROMPT_ANSWER);
         loop {
             sleep(PROGRESS_CHECK_INTERVAL).await;
@@ -181,7 +213,7 @@ impl Computes {
             let patience =
                 if info.has_unlogged_data { STALL_PATIENCE_FOR_UNLOGGED } else { STALL_PATIENCE };
             if info.stop_stalled_for >= Some(patience) {
-                return;
+                return info;
             }
         }
     }

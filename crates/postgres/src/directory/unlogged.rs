@@ -46,9 +46,11 @@ impl Snapshot {
         self.stop?.since
     }
 
-    /// Whether a start here empties an unlogged relation. It may read the sizes of all relations.
-    pub async fn resets_any(&self, store: &impl Store) -> Result<bool> {
-        Ok(!self.reset_relations(store, 1).await?.is_empty())
+    /// Whether a start here empties an unlogged relation that may have had rows. It may read the sizes
+    /// of all relations.
+    pub async fn loses_unlogged_rows(&self, store: &impl Store) -> Result<bool> {
+        let were_empty = self.since_stop() == Some(SinceStop::Emptied);
+        Ok(!were_empty && !self.reset_relations(store, 1).await?.is_empty())
     }
 
     /// At least `wanted` of those relations, if there are so many.

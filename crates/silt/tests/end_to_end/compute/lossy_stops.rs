@@ -1,9 +1,13 @@
-//! Where a stop has lost unlogged rows, no command reports plain success.
+//! Where a stop has lost unlogged rows, no command reports plain success. Where it has not, none
+//! reports a loss.
 
 use rustix::process::Signal;
-use silt_testkit::{Cluster, send_signal, until};
+use silt_testkit::{Cluster, Session, eventually, send_signal, try_send_signal, until};
 
-use super::slow_stops::{COUNT, JOBS, connect_patiently, slow_to_stop, until_cut_off};
+use super::compute_of;
+use super::slow_stops::{
+    COUNT, JOBS, connect_patiently, descendants_called, slow_to_stop, until_cut_off,
+};
 
 const LOSS: &str = "could not save its unlogged tables";
 
@@ -72,4 +76,62 @@ async fn so_does_every_command_whose_compute_went_with_its_host() {
         let said = cluster.silt(line).await;
         assert!(said.contains("unlogged"), "{line}: {said}");
     }
+}
+
+#[tokio::test]
+async fn a_stop_reports_no_loss_for_a_start_that_it_ends_or_for_a_host_that_pauses() {
+    let cluster = Cluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.execute(JOBS).await;
+    cluster.silt("branch create shop/fork").await;
+    let url = cluster.url("shop/fork").await;
+    // The first start logs its checkpoint, and is then left to wait for a paused Postgres.
+    let (host, running) =
+        (cluster.pid_of("compute-1"), compute_of(&cluster, "main").await.unwrap());
+    let is_spare = |pid: &u32| *pid != running.pid;
+    let spares =
+        || Vec::from_iter(descendants_called(host, "bin/postgres").into_iter().filter(is_spare));
+    until("there is a spare", async || !spares().is_empty()).await;
+    let (paused, forked_at) = (spares(), cluster.lsn("shop/fork").await);
+    paused.iter().for_each(|&spare| try_send_signal(spare, Signal::STOP));
+    let stop = async {
+        until("it has logged", async || cluster.lsn("shop/fork").await > forked_at).await;
+        cluster.silt("compute stop shop/fork").await;
+        paused.iter().for_each(|&spare| try_send_signal(spare, Signal::CONT));
+    };
+    drop(tokio::join!(Session::try_connect(&url), stop));
+
+    cluster.pause_node("compute-1");
+    let said = cluster.try_silt("compute stop shop/main").await.failure();
+    assert!(said.contains("only if that host returns") && !said.contains(LOSS), "{said}");
+    cluster.resume_node("compute-1");
+    until("it has stopped", async || cluster.log_of("compute-1").contains("has no use for it"))
+        .await;
+    assert_eq!(connect_patiently(&cluster, "shop/main").await.number(COUNT).await, 1000);
+}
+
+#[tokio::test]
+async fn a_stop_that_hears_late_judges_its_own_compute_and_not_the_next() {
+    let cluster = Cluster::builder().distributed().start().await;
+    cluster.create_tenant("shop").await;
+    let urls = cluster.api_urls().await;
+    let (_, second) = urls.split_once(',').unwrap();
+    let url = cluster.url("shop/main").await;
+    let (session, postmaster) = slow_to_stop(&cluster, "main").await;
+    let mut stop = cluster.command("compute stop shop/main");
+    stop.env("SILT_URL", second).env("SILT_TOKEN", cluster.secret("operator.token"));
+    let meanwhile = async {
+        until_cut_off(&session).await;
+        cluster.pause_node("controller-2");
+        send_signal(postmaster, Signal::CONT);
+        cluster.silt("node stop compute-1").await;
+        cluster.start_node("compute-1").await;
+        let next = eventually("it wakes", async || Session::try_connect(&url).await.ok()).await;
+        next.execute("insert into jobs values (0)").await;
+        cluster.resume_node("controller-2");
+        next
+    };
+    let (stopped, next) = tokio::join!(silt_testkit::run(&mut stop), meanwhile);
+    stopped.success();
+    assert_eq!(next.number(COUNT).await, 1001);
 }

@@ -1,4 +1,4 @@
-//! A stop that makes no progress fails no change, keeps nobody out, and can be killed.
+//! A stop that makes no progress loses no unlogged rows, keeps nobody out, and can be killed.
 
 use std::time::Duration;
 
@@ -54,6 +54,43 @@ async fn a_kill_ends_the_wait_of_a_restore_which_tells_of_the_loss() {
     let (said, ()) = tokio::join!(cluster.silt(&restore), kill);
     assert!(said.contains("unlogged"), "{said}");
     assert!(!cluster.log_of("controller-1").contains("its stop has stalled"));
+}
+
+#[tokio::test]
+async fn no_change_kills_a_stop_that_has_unlogged_rows_to_save() {
+    let cluster = Cluster::start().await;
+    let Stalling { checkpointer, restore, .. } = stalling(&cluster).await;
+    let mut stalled = vec![checkpointer];
+    let mut stall = async |tenant: &str| {
+        let session = cluster.create_tenant(tenant).await;
+        session.execute(JOBS).await;
+        let compute = cluster.api().await.compute(tenant, "main").await.unwrap();
+        stalled.push(descendants_called(compute.pid, "checkpointer")[0]);
+        send_signal(*stalled.last().unwrap(), Signal::STOP);
+        session
+    };
+    let (rotated, _deleted, _killed) =
+        (stall("rotated").await, stall("deleted").await, stall("killed").await);
+    let is_put_off = async |line: &str| {
+        let said = cluster.try_silt(line).await.failure();
+        assert!(said.contains("`silt compute stop --kill` gives up those rows"), "{line}: {said}");
+    };
+    tokio::join!(
+        is_put_off(&restore),
+        is_put_off("tenant delete deleted"),
+        is_put_off("tenant delete killed"),
+        cluster.silt("branch rotate-password rotated/main"),
+    );
+    assert!(rotated.try_rows("select").await.is_err());
+    cluster.silt("compute stop killed/main --kill").await;
+    assert!(cluster.silt("tenant delete killed").await.contains("unlogged"));
+
+    stalled.into_iter().for_each(|checkpointer| try_send_signal(checkpointer, Signal::CONT));
+    cluster.silt("tenant delete deleted").await;
+    cluster.silt("tenant undelete deleted").await;
+    for branch in ["shop/before", "rotated/main", "deleted/main"] {
+        assert_eq!(connect_patiently(&cluster, branch).await.number(COUNT).await, 1000, "{branch}");
+    }
 }
 
 #[tokio::test]
