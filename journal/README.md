@@ -56,6 +56,8 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 - [A sandbox for a tenant with a shell](sandbox.md): seccomp for the network, no `/proc`, and what a start costs.
 - [A preloaded library](preloaded-library.md): in place of FUSE, and how a missed call fails.
 - [Eviction by comparison](eviction-by-comparison.md): transactions of any size, with a patch for what the WAL lacks.
+- [What a clean stop saves](clean-stops.md): unlogged relations and exact sequences, and what a crash must void.
+- [Unlogged rows in forks](unlogged-rows-in-forks.md): noticing the first change in a Postgres that logs none.
 - [Unlogged indexes of 0.2](unlogged-indexes-of-0.2.md): a repair that costs other branches no read, and that a host of 0.2 cannot skip.
 - [Lossless patches](lossless-patches.md): what an eviction may leave out, and the proof that each omission needs.
 - [The write is the commit](write-is-the-commit.md): why not synchronous replication.

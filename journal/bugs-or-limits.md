@@ -34,7 +34,7 @@ These were described only as limits or as design. This review tried no fix.
 
 | What happens | The promise | What a fix takes |
 |---|---|---|
-| A fork of a running branch has empty unlogged tables, and its sequences skip | a fork keeps what a clean shutdown keeps | those pages are in no WAL, so the parent would have to stop its writes and save them. A base backup of Postgres lacks them too |
+| A fork of a branch that [has changed an unlogged relation](unlogged-rows-in-forks.md) since its start has empty unlogged tables, and the sequences of any running branch skip | a fork keeps what a clean shutdown keeps | those pages are in no WAL, so the parent would have to stop its writes and save them. A base backup of Postgres lacks them too |
 | A replaced compute answers `BEGIN` and the like | it answers no request that arrives after the takeover | a quorum round for replies that carry no data, which [was taken out](one-round-for-each-request.md) for speed |
 | While an acceptor is away, a time can be 10 ms off | a time shows nothing later | two stamps that close count as one, or else nearly every time under load would be refused |
 | A failed statement's secret is logged if nothing marks it as a password | secrets show in no log | [logging no statements](bugs/logs-kept-secrets.md), which explain failed runs |

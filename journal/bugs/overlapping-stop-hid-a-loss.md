@@ -12,6 +12,4 @@
 
 **Test.** None in CI: it needs a controller that is paused within a stop. The outside check's script shows it.
 
-**A fault of this fix, open.** Another such check stalled a stop's controller while the compute stopped cleanly, its host restarted, and a client woke the branch. The stop reported a loss, and every row was there.
-The host no longer knows the compute, so the stop looks at the head, where the next writer has not yet saved its unlogged tables. The fix stays, since a hidden loss is worse.
-No fix was tried: the timeline's row could record which compute's end was last in doubt.
+**A fault of this fix**, since mended: a stop could [report a loss that was none](stop-reported-a-loss-that-was-none.md).

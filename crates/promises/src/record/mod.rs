@@ -293,6 +293,9 @@ pub struct Nap {
     pub was_killed: bool,
     pub before: Unlogged,
     pub after: Unlogged,
+    /// Forks that were made beside an open session: just after `before`, and just after `after`.
+    #[serde(default)]
+    pub forks: Option<[Unlogged; 2]>,
 }
 
 /// An unlogged table as a query saw it, and the value that the query drew from a logged sequence.

@@ -49,7 +49,26 @@ fn is_excused(what: Ended, last_words: &str, faults: &[Fault]) -> bool {
 fn nap(was_killed: bool, rows: u64, next_value: u64) -> Story {
     let before = Unlogged { rows: 5, sum: 5, next_value: 7 };
     let after = Unlogged { rows, sum: rows, next_value };
-    served().then(Operation::Nap(Nap { branch: FORK, was_killed, before, after }))
+    served().then(Operation::Nap(Nap { branch: FORK, was_killed, before, after, forks: None }))
+}
+
+#[test]
+fn a_fork_has_all_unchanged_unlogged_rows_and_no_changed_ones() {
+    let with = |rows| Unlogged { rows, sum: rows, next_value: 7 };
+    let (before, after) = (with(5), Unlogged { next_value: 8, ..with(5) });
+    let forked = |rows: [u64; 2]| {
+        let forks = Some(rows.map(with));
+        served().then(Operation::Nap(Nap { branch: FORK, was_killed: false, before, after, forks }))
+    };
+    let host_is_killed = [on(Kill, HOST)];
+    forked([0, 5]).breaks_under(&[], &[]);
+    forked([5, 0]).breaks_under(&host_is_killed, &[]);
+    for rows in [[5, 5], [0, 0]] {
+        forked(rows).breaks_under(&[], &[CleanStopsKeep]);
+    }
+    for rows in [[3, 5], [0, 3]] {
+        forked(rows).breaks_under(&host_is_killed, &[CleanStopsKeep]);
+    }
 }
 
 fn fork(rows: u64, last: u64, parents_last: Option<u64>) -> Story {
