@@ -90,9 +90,15 @@ impl Branches {
             let slots = self.rows.all(Slot::of(branch.timeline)).await?;
             if !slots.is_empty() && is_marked().await? {
                 let computes = slots.iter().flat_map(Slot::computes);
-                let stops =
-                    Vec::from_iter(computes.map(|it| self.computes.stop_unless_stalled(it)));
+                let stops = Vec::from_iter(computes.map(|it| self.computes.end_sessions(it)));
                 join_all(stops).await.into_iter().collect::<Result<()>>()?;
+                // Its election has fenced all before it, and a fence now would cut its save short.
+                if let Some(writer) = self.computes.writer(branch.timeline).await?
+                    && let Ok(info) = self.computes.inspect(&writer).await
+                    && info.stop_stalled_for.is_some()
+                {
+                    return Ok(());
+                }
             }
             match self.rows.get(&key).await? {
                 Some(timeline) => self.depose_if(&timeline, is_marked).await,

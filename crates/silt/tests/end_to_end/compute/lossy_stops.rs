@@ -93,11 +93,15 @@ async fn a_stop_reports_no_loss_for_a_start_that_it_ends_or_for_a_host_that_paus
         || Vec::from_iter(descendants_called(host, "bin/postgres").into_iter().filter(is_spare));
     until("there is a spare", async || !spares().is_empty()).await;
     let (paused, forked_at) = (spares(), cluster.lsn("shop/fork").await);
-    paused.iter().for_each(|&spare| try_send_signal(spare, Signal::STOP));
+    for &spare in &paused {
+        try_send_signal(spare, Signal::STOP);
+    }
     let stop = async {
         until("it has logged", async || cluster.lsn("shop/fork").await > forked_at).await;
         cluster.silt("compute stop shop/fork").await;
-        paused.iter().for_each(|&spare| try_send_signal(spare, Signal::CONT));
+        for &spare in &paused {
+            try_send_signal(spare, Signal::CONT);
+        }
     };
     drop(tokio::join!(Session::try_connect(&url), stop));
 
@@ -105,8 +109,10 @@ async fn a_stop_reports_no_loss_for_a_start_that_it_ends_or_for_a_host_that_paus
     let said = cluster.try_silt("compute stop shop/main").await.failure();
     assert!(said.contains("only if that host returns") && !said.contains(LOSS), "{said}");
     cluster.resume_node("compute-1");
-    until("it has stopped", async || cluster.log_of("compute-1").contains("has no use for it"))
-        .await;
+    until("it has stopped", async || {
+        cluster.log_of("compute-1").contains(r#"stopped compute="shop/main""#)
+    })
+    .await;
     assert_eq!(connect_patiently(&cluster, "shop/main").await.number(COUNT).await, 1000);
 }
 

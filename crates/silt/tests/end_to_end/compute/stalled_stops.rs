@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustix::process::Signal;
-use silt_testkit::{Cluster, Session, send_signal, try_send_signal};
+use silt_testkit::{Cluster, Session, send_signal, try_send_signal, until};
 use tokio::time::sleep;
 
 use super::compute_of;
@@ -69,24 +69,22 @@ async fn no_change_kills_a_stop_that_has_unlogged_rows_to_save() {
         send_signal(*stalled.last().unwrap(), Signal::STOP);
         session
     };
-    let (rotated, _deleted, _killed) =
-        (stall("rotated").await, stall("deleted").await, stall("killed").await);
-    let is_put_off = async |line: &str| {
-        let said = cluster.try_silt(line).await.failure();
-        assert!(said.contains("`silt compute stop --kill` gives up those rows"), "{line}: {said}");
-    };
-    tokio::join!(
-        is_put_off(&restore),
-        is_put_off("tenant delete deleted"),
-        is_put_off("tenant delete killed"),
-        cluster.silt("branch rotate-password rotated/main"),
+    let sessions = [stall("rotated").await, stall("deleted").await];
+    let (restored, rotated, deleted) = tokio::join!(
+        cluster.try_silt(&restore),
+        cluster.try_silt("branch rotate-password rotated/main"),
+        cluster.try_silt("tenant delete deleted"),
     );
-    assert!(rotated.try_rows("select").await.is_err());
-    cluster.silt("compute stop killed/main --kill").await;
-    assert!(cluster.silt("tenant delete killed").await.contains("unlogged"));
-
-    stalled.into_iter().for_each(|checkpointer| try_send_signal(checkpointer, Signal::CONT));
-    cluster.silt("tenant delete deleted").await;
+    let answers = tokio::join!(sessions[0].try_rows("select"), sessions[1].try_rows("select"));
+    for checkpointer in stalled {
+        try_send_signal(checkpointer, Signal::CONT);
+    }
+    let said = restored.failure();
+    assert!(said.contains("`silt compute stop --kill` gives up those rows"), "{said}");
+    assert!(!(rotated.success() + &deleted.success()).contains("unlogged"));
+    assert!(answers.0.is_err() && answers.1.is_err(), "a session has outlived the change");
+    let saves = || cluster.log_of("compute-1").matches("stopped compute=").count();
+    until("all three have stopped", async || saves() == 3).await;
     cluster.silt("tenant undelete deleted").await;
     for branch in ["shop/before", "rotated/main", "deleted/main"] {
         assert_eq!(connect_patiently(&cluster, branch).await.number(COUNT).await, 1000, "{branch}");
