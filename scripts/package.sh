@@ -24,7 +24,10 @@ architecture=$(dpkg --print-architecture)
 
 # Laid out as in the checkout, so that the manual's commands find deploy/.
 copy_documents() {
-  cp -r "$checkout"/{CHANGELOG.md,LICENSE,README.md,SECURITY.md,deploy,docs} "$1"
+  cp -r "$checkout"/{CHANGELOG.md,LICENSE,README.md,SECURITY.md,deploy,docs,examples,integrations} "$1"
+  # A link into the rest of the sources would lead nowhere, so it becomes the path that it has there.
+  find "$1" -name '*.md' -exec sed --regexp-extended --in-place \
+    's,\[([^][]*)\]\((\.\./)*((crates|journal|scripts|\.ci|CONTRIBUTING\.md|Makefile)[^) #]*)[^)]*\),\1 (`\3` in the sources),g' {} +
   chmod -R u=rwX,go=rX "$1"
 }
 
