@@ -14,6 +14,8 @@
 #   --pageservers HOSTS
 #   --compute HOSTS      each runs a compute host and a gateway; the first also runs stock Postgres,
 #                        which takes up to 4 GB of memory
+#   --stock-processors N     how many of that machine's processors only stock Postgres uses [a fifth]
+#   --one-machine true       all hosts share those processors, so all keep off them
 #   --objects HOST       the test S3 server
 #   --secrets DIRECTORY
 #   --data DIRECTORY     [/var/tmp/silt-bench]
@@ -45,7 +47,7 @@ fail() {
 
 declare -A option=([data]=/var/tmp/silt-bench [object-latency]=20ms [object-tail]=0s [network-device]='.*')
 while [[ ${1:-} == --* ]]; do
-  [[ ${1#--} =~ ^(control|acceptors|pageservers|compute|objects|secrets|data|logs|object-latency|object-tail|network-device)$ ]] ||
+  [[ ${1#--} =~ ^(control|acceptors|pageservers|compute|objects|secrets|data|logs|object-latency|object-tail|network-device|stock-processors|one-machine)$ ]] ||
     fail "There is no option $1. The top of this file lists them."
   option[${1#--}]=${2:?$1 needs a value}
   shift 2
@@ -61,6 +63,21 @@ hosts() { for name; do tr , '\n' <<<"${option[$name]}"; done | sort -uV; }
 # Fills in each of those hosts for the @ in a pattern, and joins the results with commas.
 each() { hosts "${@:2}" | while read -r host; do echo "${1//@/$host}"; done | paste -sd,; }
 has_role() { [[ ,${option[$1]}, == *,$self,* ]]; }
+
+# Or stock Postgres would slow the forks that it is compared with. With standbys, the two take turns anyway.
+# Confines this script, and so all that it starts, and leaves in `on_stock_processors` the way out.
+set_processors_aside() {
+  local all count
+  on_stock_processors=()
+  [[ -z ${STANDBYS:-} && ($1 == "$stock_host" || -n ${option[one-machine]:-}) ]] || return 0
+  mapfile -t all < <(taskset -cp $$ | cut -d: -f2 | tr , '\n' | while IFS=' -' read -r first last; do seq "$first" "${last:-$first}"; done)
+  count=${option[stock-processors]:-$((${#all[@]} / 5))}
+  ((count > 0)) || return 0
+  ((count < ${#all[@]})) || fail "--stock-processors leaves none of ${#all[@]} for Silt."
+  local IFS=,
+  on_stock_processors=(taskset -c "${all[*]: -count}")
+  taskset -cp "${all[*]:0:${#all[@]}-count}" $$ >/dev/null
+}
 
 # A drain would only delay `stop`, which ends the whole cluster.
 launch() {
@@ -125,7 +142,7 @@ start_stock() {
   local memory=$data/stock/memory
   "${as_postgres[@]}" "$POSTGRES_BIN/postgres" --single -D data postgres >>"$logs/stock.log" 2>&1 \
     <<<"create tablespace memory location '${memory//\'/\'\'}'"
-  launch stock unshare --mount sh -c \
+  launch stock "${on_stock_processors[@]}" unshare --mount sh -c \
     'cd "$0" && mount -t tmpfs stock "$0" && tar c . | tar x -C "$0" && exec "$@"' "$memory" \
     "${server[@]}" -c autovacuum=off -c max_connections=600
 }
@@ -133,6 +150,7 @@ start_stock() {
 start() {
   self=${1:?start needs the name of this machine}
   [ ! -e "$data/processes" ] || fail "$data is in use: stop first."
+  set_processors_aside "$self"
   mkdir -p "$data" "$logs"
   touch "$data/processes"
   ulimit -n "$(ulimit -Hn)"
@@ -166,6 +184,7 @@ bench() {
   local urls=("$(each https://@:7490 control)" "$(each https://@:7491 acceptors)"
     "$(each https://@:7492 pageservers)" "$(each https://@:7493,https://@:7494 compute)")
   local nodes report status=0
+  set_processors_aside ''
   nodes=$(IFS=, && tr , '\n' <<<"${urls[*]}" | wc -l)
   urls+=("$(each http://@:$S3_PORT objects)")
   [ -z "$EXPORTER" ] ||

@@ -144,7 +144,7 @@ on() {
   run "$1" "$BENCH_CLUSTER" --control control1,control2,control3 \
     --acceptors acceptor1,acceptor2,acceptor3 --pageservers pages1,pages2,pages3 \
     --compute compute1,compute2,compute3 --objects objects --secrets "$dir/secrets" \
-    --data "$dir/data/$1" --logs "$dir/logs/$1" --network-device far0 \
+    --data "$dir/data/$1" --logs "$dir/logs/$1" --network-device far0 --one-machine true \
     --object-latency 0s --object-tail "${option[object-tail]}ms" "${@:2}"
 }
 

@@ -57,8 +57,14 @@ impl Monitors {
 
     /// Fails unless every one answers, since a sum over some would mislead.
     pub async fn read(&self) -> Result<Counters> {
+        let pages = self.pages().await?.into_iter().map(|(_, page)| page);
+        Ok(Counters::parse(&Vec::from_iter(pages).join("\n")))
+    }
+
+    /// The metrics of each, with the host that serves them.
+    pub async fn pages(&self) -> Result<Vec<(&str, String)>> {
         let pages = try_join_all(self.targets.iter().map(|target| self.scrape(target))).await?;
-        Ok(Counters::parse(&pages.join("\n")))
+        Ok(self.targets.iter().map(|it| it.url.host_str().unwrap_or_default()).zip(pages).collect())
     }
 
     /// The time of one small request to each of the `nodes` and to `s3`, on a connection that is

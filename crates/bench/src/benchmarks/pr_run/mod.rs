@@ -41,7 +41,7 @@ use self::run::{Finished, Run};
 use self::shape::Shape;
 use self::tenants::{Phase, Tenants};
 use crate::application::Suite;
-use crate::harness::{Cluster, Report, StockOptions, choose_seed, progress};
+use crate::harness::{Cluster, ProcessorTimes, Report, StockOptions, choose_seed, progress};
 
 const BURST_FACTOR: f64 = 10.0;
 const STOCK_AT_ONCE: u8 = 16;
@@ -232,6 +232,7 @@ async fn measure<T>(
     progress("measuring the primaries alone");
     let (before, ()) = tenants.measure(tokio::time::sleep(options.quiet)).await;
     progress(format_args!("{} runs at {} an hour", options.runs, options.runs_per_hour()));
+    let processors_before = ProcessorTimes::read(cluster.monitors.as_ref()).await?;
     let (start, probe) = (Instant::now() + LEAD, baseline.session().await?);
     let time_stock = |start| baseline.time(&plan, start, options.stock_at_once());
     let on_silt = async {
@@ -243,6 +244,8 @@ async fn measure<T>(
         OptionFuture::from(options.is_stock_beside().then(|| time_stock(Some(start))))
             .map(Option::transpose),
     )?;
+    // A node that has failed meanwhile must not cost the benchmark its other figures.
+    let processors = ProcessorTimes::read(cluster.monitors.as_ref()).await.unwrap_or_default();
     progress("measuring the primaries alone again");
     let (after, ()) = tenants.measure(tokio::time::sleep(options.quiet)).await;
 
@@ -283,6 +286,7 @@ async fn measure<T>(
     summary::of_fleet(&mut report, &options, &quiet, &during);
     summary::check_rate(&mut report, &options, during.records_per_second());
     distances.report(&mut report);
+    processors.report_since(&processors_before, &mut report);
     let floor_time = floor.map(|floor| floor.processor_time);
     costs::per_run(&mut report, [&quiet, &during], runs.len() as f64, pages_read, floor_time);
     match stored_per_live_byte {
