@@ -1,6 +1,5 @@
 //! Which saved unlogged relations count at an LSN.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_base::{Key, Lsn};
 
@@ -20,6 +19,7 @@ pub struct CleanStop {
     pub end: Lsn,
     /// `None` if that record is the stop's marker. The relations then count only until the next
     /// record, since a compute that does not say otherwise may change them without logging it.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub since: Option<SinceStop>,
 }
 
@@ -46,14 +46,6 @@ impl CleanStop {
 impl Item for CleanStop {
     const KEY: Key = Key { kind: key::STATE, object: 24, ..Key::MIN };
 
-    fn encode(&self) -> Bytes {
-        let encoded = match self.since {
-            None => postcard::to_stdvec(&(self.epoch, self.end)),
-            Some(_) => postcard::to_stdvec(self),
-        };
-        encoded.expect("plain data can be encoded").into()
-    }
-
     fn decode(value: &[u8]) -> Option<Self> {
         let marker = decode_exactly(value).map(|(epoch, end)| Self { epoch, end, since: None });
         marker.or_else(|| decode_exactly(value))
@@ -67,7 +59,8 @@ mod tests {
     #[test]
     fn a_marker_keeps_its_stored_form_and_counts_only_at_its_own_end() {
         let marker = CleanStop { epoch: Lsn(8), end: Lsn(96), since: None };
-        assert_eq!(marker.encode()[..], [8, 96]);
+        // Ingest serializes an item by itself.
+        assert_eq!(postcard::to_stdvec(&marker).unwrap(), [8, 96]);
         let states = [SinceStop::Unchanged, SinceStop::Changed, SinceStop::Emptied].map(Some);
         let counts = [None].into_iter().chain(states).map(|since| {
             let stop = CleanStop { since, ..marker };
