@@ -67,13 +67,20 @@ impl Builder {
         self.also_planting("frozen-hosts-keep-sessions")
     }
 
+    /// A call between nodes whose timeout is 10 s or more never times out. Work that waits for such
+    /// a call to a frozen node then never ends, so a test needs no clock to notice that wait.
+    pub fn with_endless_calls(self) -> Self {
+        self.also_planting("long-calls-never-end")
+    }
+
     /// Gives the acceptors' journals segments of the size that they have in production. Other
     /// clusters have the smallest, so that a start writes an eighth of the zeros.
     pub fn with_default_segments(self) -> Self {
         Self { has_small_segments: false, ..self }
     }
 
-    fn also_planting(self, switch: &str) -> Self {
+    /// Adds a switch to those that are set already.
+    pub fn also_planting(self, switch: &str) -> Self {
         const BUGS: &str = "SILT_PLANTED_BUG";
         let others = self.settings.get(BUGS).cloned().or_else(|| std::env::var(BUGS).ok());
         self.setting(BUGS, format!("{},{switch}", others.unwrap_or_default()))

@@ -56,7 +56,14 @@ impl BackgroundTasks {
         let unheard = join_all(peers.into_iter().map(hear)).await.into_iter().filter(|it| !it);
         self.publish_figure("peers_unheard", unheard.count());
         let awaited = self.engine.store.awaited();
-        self.node.update_status(|status| status.awaited = awaited);
+        self.node.update_status(|status| {
+            // While no controller answers, only the log can say so.
+            if !awaited.is_empty() && awaited != status.awaited {
+                let peers = Vec::from_iter(awaited.iter().map(|peer| peer.node.as_str()));
+                tracing::warn!(?peers, "this disk does not vote until it hears these peers");
+            }
+            status.awaited = awaited;
+        });
     }
 
     /// Exchanges epochs and uptimes. Returns the peer, and the epoch of ours that it has taken.

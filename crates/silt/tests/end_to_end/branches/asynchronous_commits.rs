@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use silt_api::CreateBranch;
 use silt_testkit::{Builder, Cluster, Session, Signal, send_signal, until};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 /// Its Postgres flushes such commits only every ten seconds, unless it is made to.
 fn slow_to_flush() -> Builder {
@@ -168,10 +168,13 @@ async fn new_acceptors_that_never_heard_a_silent_host_do_not_hide_them() {
     assert_fork_is_like_main(&cluster).await;
 }
 
-/// A new member counts the writer's silence from the start of its own process.
+/// A new member counts the writer's silence from the start of its own process. However long the
+/// drains take on this machine, the controller takes the pause for the same brief one.
 #[tokio::test]
 async fn a_fork_does_not_fence_a_host_that_pauses_briefly_while_its_acceptors_are_replaced() {
-    let cluster = slow_to_flush().arguments("--acceptors 6").start().await;
+    let builder = slow_to_flush().arguments("--acceptors 6").keeping_frozen_sessions();
+    let builder = builder.setting("SILT_QUORUM_PATIENCE", "9m").setting("SILT_DOWN_AFTER", "9m");
+    let cluster = builder.also_planting("hosts-pause-briefly").start().await;
     let long_enough_to_fence = sleep(Duration::from_secs(8));
     let (api, others) = (cluster.api().await, ["acceptor-4", "acceptor-5", "acceptor-6"]);
     try_join_all(others.map(|node| api.drain_node(node))).await.unwrap();
@@ -179,7 +182,6 @@ async fn a_fork_does_not_fence_a_host_that_pauses_briefly_while_its_acceptors_ar
     long_enough_to_fence.await;
     try_join_all(others.map(|node| api.resume_node(node))).await.unwrap();
     main.execute(SEED).await;
-    let paused = Instant::now();
     cluster.pause_node("compute-1");
     try_join_all(ACCEPTORS.map(|node| api.drain_node(node))).await.unwrap();
     for node in ACCEPTORS {
@@ -188,11 +190,8 @@ async fn a_fork_does_not_fence_a_host_that_pauses_briefly_while_its_acceptors_ar
     let once = api.retrying_for(Duration::ZERO);
     let fork = once.create_branch("shop", &CreateBranch::fork("fork", "main")).await;
     cluster.resume_node("compute-1");
-    // On a slow machine the pause may have been long enough for a fence.
-    if paused.elapsed() < Duration::from_secs(6) {
-        assert!(fork.is_err(), "only a fence can have let it succeed");
-        main.execute(SEED).await;
-    }
+    assert!(fork.is_err(), "only a fence can have let it succeed");
+    main.execute(SEED).await;
 }
 
 #[tokio::test]

@@ -3,14 +3,21 @@
 use std::fs;
 use std::time::Duration;
 
-use silt_api::{CreateBranch, CreateTenant};
+use silt_api::{At, CreateBranch, CreateTenant};
+use silt_base::Lsn;
 use silt_testkit::{Builder, Cluster, PATIENCE, Session, run, until};
 use tokio::time::timeout;
 
 use super::Shop;
 
-/// A call that gets no answer takes 30 s to fail.
-const BEFORE_A_CALL_FAILS: Duration = Duration::from_secs(25);
+/// Less than a client waits for one reply, so it does not repeat a request that has got none.
+const RETRIES_END_AFTER: Duration = Duration::from_secs(25);
+
+/// With endless calls, this fails if the controller waits for a node that does not answer.
+async fn fork_without_a_wait(shop: &Shop, name: &str, at: Lsn) {
+    let wanted = CreateBranch { at: Some(At::Position(at)), ..CreateBranch::fork(name, "main") };
+    shop.api.retrying_for(RETRIES_END_AFTER).create_branch("shop", &wanted).await.expect(name);
+}
 
 /// Its nodes never count as down, so whatever waits for that fails.
 fn patient_cluster(arguments: &str) -> Builder {
@@ -42,13 +49,13 @@ async fn a_new_fork_avoids_a_host_and_a_gateway_that_have_just_frozen() {
 
 #[tokio::test]
 async fn a_saved_position_is_forked_and_read_past_frozen_nodes() {
-    let shop = Shop::start_with(patient_cluster(""), CreateTenant::named("shop")).await;
+    let builder = patient_cluster("").with_endless_calls();
+    let shop = Shop::start_with(builder, CreateTenant::named("shop")).await;
     let (cluster, saved) = (&shop.cluster, shop.write("main", 1).await);
     shop.write("main", 2).await;
     for node in ["pageserver-1", "pageserver-2"] {
         cluster.pause_node(node);
-        let fork = format!("branch create shop/{node} --at {saved}");
-        timeout(BEFORE_A_CALL_FAILS, cluster.silt(&fork)).await.expect(node);
+        fork_without_a_wait(&shop, node, saved).await;
         cluster.resume_node(node);
     }
     let acceptors = ["acceptor-1", "acceptor-2"];
@@ -61,7 +68,8 @@ async fn a_saved_position_is_forked_and_read_past_frozen_nodes() {
 
 #[tokio::test]
 async fn a_fork_of_the_past_gets_past_a_new_owner_that_waits_for_object_storage() {
-    let builder = Cluster::builder().distributed();
+    let builder =
+        Cluster::builder().distributed().with_endless_calls().setting("AWS_TIMEOUT", "9m");
     let mut shop = Shop::start_with(builder, CreateTenant::named("shop")).await;
     let saved = shop.write("main", 1).await;
     shop.write("main", 2).await;
@@ -72,8 +80,7 @@ async fn a_fork_of_the_past_gets_past_a_new_owner_that_waits_for_object_storage(
     until("the shard has moved", async || owner().await != former).await;
     let _hanging = shop.cluster.s3().hang();
     shop.cluster.resume_node(former.as_str());
-    let fork = timeout(BEFORE_A_CALL_FAILS, shop.fork("during", "main", Some(saved)));
-    fork.await.expect("it waits for object storage").unwrap();
+    fork_without_a_wait(&shop, "during", saved).await;
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! What each step of a run waits for, counted on a cluster with TLS, S3 and three members of etcd.
 
 mod frozen_objects;
-mod meter;
+pub mod meter;
 mod past;
 mod psql;
 

@@ -2,21 +2,24 @@
 
 use std::time::Duration;
 
-use silt_testkit::{Cluster, Session, run, until};
+use silt_testkit::{Cluster, PATIENCE, Session, run, until};
 use tokio::process::Command;
 
-/// Keeps a session through an outage of the quorum, however long the test's commands take.
+/// Keeps a session through an outage of the quorum, however long the test's commands take. Nor does
+/// a timeout end a node's wait for a frozen peer.
 pub(super) async fn start_patient() -> Cluster {
-    Cluster::builder().embedded().setting("SILT_QUORUM_PATIENCE", "2m").start().await
+    let builder = Cluster::builder().embedded().with_endless_calls();
+    builder.setting("SILT_QUORUM_PATIENCE", "9m").start().await
 }
 
-/// The start of the acceptors that make a majority, and a commit, get only the default patience.
+/// Starts the acceptors that make a majority, and commits. In a [patient](start_patient) cluster this
+/// never ends if they wait for a node that is away, or for an operator.
 pub(super) async fn start_and_commit(cluster: &Cluster, nodes: &[&str], session: &Session) {
     let commit = async {
         futures::future::join_all(nodes.iter().map(|node| cluster.start_node(node))).await;
         session.execute("insert into steps values (1)").await;
     };
-    tokio::time::timeout(Duration::from_secs(10), commit).await.expect("a majority is back");
+    tokio::time::timeout(PATIENCE, commit).await.expect("a majority is back");
 }
 
 #[tokio::test]
@@ -93,7 +96,7 @@ async fn a_restart_beside_a_dead_acceptor_needs_no_controller() {
 #[tokio::test]
 #[should_panic(expected = "the commit waits")]
 async fn nor_does_a_reboot_during_which_another_acceptor_dies() {
-    let cluster = Cluster::start_embedded().await;
+    let cluster = start_patient().await;
     let session = cluster.create_tenant("shop").await;
     session.execute("create table steps (step int)").await;
     cluster.shut_down("acceptor-1").await;
@@ -101,8 +104,19 @@ async fn nor_does_a_reboot_during_which_another_acceptor_dies() {
         cluster.kill_node(node).await;
     }
     cluster.start_node("acceptor-1").await;
-    let commit = session.execute("insert into steps values (1)");
-    tokio::time::timeout(Duration::from_secs(3), commit).await.expect("the commit waits");
+    let awaits_only_the_dead = async || {
+        let log = cluster.log_of("acceptor-1");
+        log.contains(r#"does not vote until it hears these peers peers=["acceptor-3"]"#)
+    };
+    tokio::select! {
+        biased;
+        () = session.execute("insert into steps values (1)") => {}
+        () = until("the wait shows", awaits_only_the_dead) => {
+            // Or the cluster's stop would wait for it too.
+            cluster.kill_node("compute-1").await;
+            panic!("the commit waits")
+        }
+    }
 }
 
 /// There is no tenant, so no client carries a mark.

@@ -9,6 +9,7 @@ use silt_testkit::{Cluster, Credentials, PATIENCE, Session, eventually, until};
 use silt_wire::protocol::pages::Subject;
 
 use super::ledger::Ledger;
+use crate::costs::meter::Monitors;
 
 const SERVERS: [&str; 2] = ["pageserver-1", "pageserver-2"];
 const LOST: [&str; 2] = ["acceptor-1", "acceptor-2"];
@@ -281,14 +282,14 @@ async fn stand_ins_that_a_hasty_rescue_accepted_take_no_first_write_when_they_re
     .await;
 }
 
-/// Each question to the lost majority takes 5 s, however fast the machine is.
+/// Each question to the lost majority would take 5 s, and count as a wait for a quorum.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cleanup_does_not_wait_for_acceptors_that_are_written_off() {
     let cluster = super::survivors::shop().await;
     lose_two_disks(&cluster).await;
     cluster.silt("rescue --accept-loss").await;
-    let began = std::time::Instant::now();
     cluster.api().await.cleanup("shop", "main").await.unwrap();
-    let took = began.elapsed();
-    assert!(took.as_secs() < 5, "the cleanup waited for acceptors that are written off: {took:?}");
+    let waits = Monitors::of(&cluster).await.waits().await;
+    let [on_quorums, ..] = waits["POST:/v1/tenants/{tenant}/branches/{branch}/cleanup"];
+    assert_eq!(on_quorums, 0, "the cleanup waited for acceptors that are written off");
 }

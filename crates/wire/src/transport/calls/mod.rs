@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use silt_base::waits::{On, Wait, Waits};
-use silt_base::{Context, Error, Result};
+use silt_base::{Context, Error, Result, planted};
 use tokio::sync::watch;
 
 use self::connections::{Connections, Place};
@@ -26,6 +26,8 @@ use super::handshake::Identity;
 use super::{Peer, Protocol, Version, connection_failed};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A test can make timeouts of this length endless, to show without a clock that nothing waits for one.
+const LONG_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than a controller takes to find that it cannot reach the catalog, and shorter than it
 /// waits for a quorum of acceptors.
 const SLOW_FAILURE: Duration = Duration::from_secs(8);
@@ -127,10 +129,15 @@ impl Caller {
         Err(failure.unwrap_or_else(no_peer))
     }
 
+    fn patience(&self) -> Duration {
+        let is_endless = self.timeout >= LONG_TIMEOUT && planted::is_on("long-calls-never-end");
+        if is_endless { Duration::MAX } else { self.timeout }
+    }
+
     /// The inner result is the peer's own answer.
     async fn attempt<C: Call>(&self, index: usize, request: &C) -> Result<Result<C::Answer>> {
         let wait = Wait::begin();
-        let attempt = tokio::time::timeout(self.timeout, self.route.call(index, request)).await;
+        let attempt = tokio::time::timeout(self.patience(), self.route.call(index, request)).await;
         let peer = &self.route.peers[index].0;
         let reply =
             attempt.unwrap_or_else(|_| Err(connection_failed("no answer")).context(peer))?;
