@@ -13,6 +13,7 @@ mod transaction;
 use std::path::Path;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use silt_base::{Error, Result};
 use tokio::sync::mpsc;
 
@@ -51,6 +52,8 @@ struct Commit {
 #[derive(Clone)]
 pub struct Catalog(Arc<Backend>);
 
+/// Etcd's futures are boxed. Otherwise the compiler would check and compile the whole of its client
+/// again inside each future that reads a row.
 enum Backend {
     Embedded(embedded::Embedded),
     Etcd(Box<etcd::Etcd>),
@@ -75,7 +78,7 @@ impl Catalog {
     pub async fn get(&self, key: &str) -> Result<Option<Entry>> {
         match &*self.0 {
             Backend::Embedded(store) => store.get(key),
-            Backend::Etcd(store) => store.get(key).await,
+            Backend::Etcd(store) => store.get(key).boxed().await,
         }
     }
 
@@ -84,7 +87,7 @@ impl Catalog {
     pub async fn get_unconfirmed(&self, key: &str) -> Result<Option<Entry>> {
         match &*self.0 {
             Backend::Embedded(store) => store.get(key),
-            Backend::Etcd(store) => store.get_unconfirmed(key).await,
+            Backend::Etcd(store) => store.get_unconfirmed(key).boxed().await,
         }
     }
 
@@ -97,7 +100,7 @@ impl Catalog {
         }
         match &*self.0 {
             Backend::Embedded(store) => store.range(prefix, &start, limit),
-            Backend::Etcd(store) => store.range(prefix, &start, limit).await,
+            Backend::Etcd(store) => store.range(prefix, &start, limit).boxed().await,
         }
     }
 
@@ -106,7 +109,7 @@ impl Catalog {
     pub async fn snapshot(&self, pages: mpsc::Sender<Vec<Entry>>) -> Result<()> {
         match &*self.0 {
             Backend::Embedded(store) => store.snapshot(pages).await,
-            Backend::Etcd(store) => store.snapshot(pages).await,
+            Backend::Etcd(store) => store.snapshot(pages).boxed().await,
         }
     }
 
@@ -124,7 +127,7 @@ impl Catalog {
     async fn guess(&self, key: &str) -> Result<Option<Entry>> {
         match &*self.0 {
             Backend::Embedded(store) => store.get(key),
-            Backend::Etcd(store) => store.guess(key).await,
+            Backend::Etcd(store) => store.guess(key).boxed().await,
         }
     }
 
@@ -150,7 +153,7 @@ impl Catalog {
         }
         match &*self.0 {
             Backend::Embedded(store) => store.commit(commit).await,
-            Backend::Etcd(store) => store.commit(commit).await,
+            Backend::Etcd(store) => store.commit(commit).boxed().await,
         }
     }
 }

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use silt_base::{Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -53,7 +54,8 @@ impl Connections {
         }
         let is_stuck = open.iter().map(|it| it.abandoned()).sum::<usize>() >= ABANDONED_CALLS_MAX;
         if open.is_empty() || identity.is_nodes_own && !is_stuck {
-            match identity.dial(peer, protocol).await {
+            // Unboxed, the handshake would be part of every call's future, and slow to compile.
+            match identity.dial(peer, protocol).boxed().await {
                 Ok(opened) => open.push(Arc::new(Connection::new(opened))),
                 Err(error) if open.is_empty() => return Err(error),
                 Err(error) => tracing::debug!(%peer, %error, "cannot open a further connection"),
