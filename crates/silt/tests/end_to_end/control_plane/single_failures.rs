@@ -9,9 +9,22 @@ use silt_testkit::{Builder, Cluster, PATIENCE, Session, run, until};
 use tokio::time::timeout;
 
 use super::Shop;
+use crate::page_servers::support::until_the_log_is_trimmed;
 
 /// Less than a client waits for one reply, so it does not repeat a request that has got none.
 const RETRIES_END_AFTER: Duration = Duration::from_secs(25);
+
+/// Two saved positions of the past. Only page servers can place the first, and acceptors hold the second.
+async fn write_a_past(shop: &Shop) -> [Lsn; 2] {
+    let trimmed = shop.write("main", 1).await;
+    shop.write("main", 2).await;
+    shop.cluster.silt("compute stop shop/main").await;
+    shop.api.upload("shop", "main").await.unwrap();
+    until_the_log_is_trimmed(&shop.cluster).await;
+    let held = shop.write("main", 3).await;
+    shop.write("main", 4).await;
+    [trimmed, held]
+}
 
 /// With endless calls, this fails if the controller waits for a node that does not answer.
 async fn fork_without_a_wait(shop: &Shop, name: &str, at: Lsn) {
@@ -51,18 +64,18 @@ async fn a_new_fork_avoids_a_host_and_a_gateway_that_have_just_frozen() {
 async fn a_saved_position_is_forked_and_read_past_frozen_nodes() {
     let builder = patient_cluster("").with_endless_calls();
     let shop = Shop::start_with(builder, CreateTenant::named("shop")).await;
-    let (cluster, saved) = (&shop.cluster, shop.write("main", 1).await);
-    shop.write("main", 2).await;
+    let (cluster, [trimmed, saved]) = (&shop.cluster, write_a_past(&shop).await);
     for node in ["pageserver-1", "pageserver-2"] {
         cluster.pause_node(node);
         fork_without_a_wait(&shop, node, saved).await;
+        fork_without_a_wait(&shop, &format!("{node}-early"), trimmed).await;
         cluster.resume_node(node);
     }
     let acceptors = ["acceptor-1", "acceptor-2"];
     acceptors.iter().for_each(|node| cluster.pause_node(node));
     let reader =
         Session::connect(&cluster.silt(&format!("url shop/main --at {saved}")).await).await;
-    assert_eq!(super::steps(&reader).await, "1");
+    assert_eq!(super::steps(&reader).await, "1,2,3");
     acceptors.iter().for_each(|node| cluster.resume_node(node));
 }
 
@@ -71,8 +84,7 @@ async fn a_fork_of_the_past_gets_past_a_new_owner_that_waits_for_object_storage(
     let builder =
         Cluster::builder().distributed().with_endless_calls().setting("AWS_TIMEOUT", "9m");
     let mut shop = Shop::start_with(builder, CreateTenant::named("shop")).await;
-    let saved = shop.write("main", 1).await;
-    shop.write("main", 2).await;
+    let [trimmed, saved] = write_a_past(&shop).await;
     shop.fork("before", "main", Some(saved)).await.unwrap();
     let owner = async || shop.api.residency("shop").await.unwrap().copies[0].node;
     let former = owner().await;
@@ -81,6 +93,7 @@ async fn a_fork_of_the_past_gets_past_a_new_owner_that_waits_for_object_storage(
     let _hanging = shop.cluster.s3().hang();
     shop.cluster.resume_node(former.as_str());
     fork_without_a_wait(&shop, "during", saved).await;
+    fork_without_a_wait(&shop, "early", trimmed).await;
 }
 
 #[tokio::test]

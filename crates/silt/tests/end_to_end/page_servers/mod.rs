@@ -9,5 +9,5 @@ mod limits;
 mod mounts;
 mod neighbours;
 mod residency;
-mod support;
+pub mod support;
 mod upgrades;
