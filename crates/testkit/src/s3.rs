@@ -10,6 +10,8 @@ use crate::own_loopback;
 pub struct S3 {
     root: PathBuf,
     address: SocketAddr,
+    /// Kept for [`Self::hang`]. A child that is being started holds a closed socket's port until its `exec`.
+    listener: Option<TcpListener>,
     /// Its own, so that the server goes on while the test blocks, and can be stopped whole.
     runtime: Option<Runtime>,
 }
@@ -17,9 +19,10 @@ pub struct S3 {
 impl S3 {
     /// Serves each folder of `root` as a bucket.
     pub fn start(root: &Path) -> Self {
-        let address = TcpListener::bind((own_loopback(), 0)).unwrap().local_addr().unwrap();
-        let mut s3 = Self { root: root.to_owned(), address, runtime: None };
-        s3.resume();
+        let listener = TcpListener::bind((own_loopback(), 0)).unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut s3 = Self { root: root.to_owned(), address, listener: None, runtime: None };
+        s3.serve(listener);
         s3
     }
 
@@ -33,6 +36,7 @@ impl S3 {
 
     /// Breaks every connection, and refuses new ones until [`Self::resume`].
     pub fn stop(&mut self) {
+        self.listener = None;
         if let Some(runtime) = self.runtime.take() {
             // Dropping a runtime waits for it, which the test's own runtime does not allow.
             std::thread::spawn(move || drop(runtime)).join().unwrap();
@@ -41,13 +45,23 @@ impl S3 {
 
     /// Like [`Self::stop`], but new connections get no answer for as long as the result is kept.
     pub fn hang(&mut self) -> TcpListener {
+        let listener = self.listener.take().unwrap_or_else(|| self.bind());
         self.stop();
-        TcpListener::bind(self.address).unwrap()
+        listener.set_nonblocking(false).unwrap();
+        listener
     }
 
     pub fn resume(&mut self) {
-        let listener = TcpListener::bind(self.address).unwrap();
+        self.serve(self.bind());
+    }
+
+    fn bind(&self) -> TcpListener {
+        TcpListener::bind(self.address).unwrap()
+    }
+
+    fn serve(&mut self, listener: TcpListener) {
         listener.set_nonblocking(true).unwrap();
+        self.listener = Some(listener.try_clone().unwrap());
         let root = self.root.clone();
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         runtime.spawn(async move {
