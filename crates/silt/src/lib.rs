@@ -23,6 +23,8 @@ use output::Output;
 static ALLOCATOR: MiMalloc = MiMalloc;
 
 const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("BUILT_FROM"), ")");
+/// Without optimization, polling a large future takes several times the stack.
+const UNOPTIMIZED_STACK_BYTES: usize = 16 << 20;
 const EXAMPLES: &str = "\
 Examples:
   silt up --detach                          start a cluster on this machine
@@ -70,6 +72,9 @@ fn run(command: Command, output: Output, shows_unconfirmed: bool) -> Result<Exit
     };
     if command.is_page_server() {
         runtime.max_blocking_threads(serve::PAGE_SERVER_FILE_THREADS_MAX);
+    }
+    if cfg!(debug_assertions) {
+        runtime.thread_stack_size(UNOPTIMIZED_STACK_BYTES);
     }
     let runtime = runtime.enable_all().build()?;
     let outcome =
