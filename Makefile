@@ -1,12 +1,13 @@
 export PATH := $(HOME)/.cargo/bin:$(PATH)
-NEXTEST := cargo nextest run --workspace --locked
+# Each test reserves two of nextest's threads, of which there is by default one for each core.
+NEXTEST := cargo nextest run --workspace --locked $(if $(CLUSTERS),--test-threads $$((2 * $(CLUSTERS))))
 CONFORMANCE := binary(/^conformance/)
 VERSIONED := package(silt-postgres) and kind(test) and not binary(replay_fuzz) and not test(/_images_|the_writer_finds/) \
 	or package(silt) and test(/^(compute::(clean_stops|copies|interruptions|library|postgres_state)|log::overlapping_flushes|security::superusers)::|unlogged_bloom/)
 # These tests fail for an ordinary user, so nextest leaves them out and counts them as skipped.
 UNRUNNABLE := $(if $(filter 0,$(shell id -u)),none(),test(/_needs_root$$/))
 
-.PHONY: demo build package check test test-newest test-distributed conformance promises rolling-upgrade fuzz planted-bugs open-bugs lint setup setup-tests test-programs
+.PHONY: demo build package check test test-newest test-distributed conformance promises rolling-upgrade fuzz planted-bugs open-bugs lint setup setup-tests test-programs postgres-suites
 
 demo: build ## Start a local cluster and show a pull-request run
 	scripts/demo.sh
@@ -20,7 +21,7 @@ package: build ## Build a Debian package and an archive in target/dist
 check: lint ## Lint, and run the tests that need no cluster
 	$(NEXTEST) --filterset 'not package(silt) and not $(CONFORMANCE) and not $(UNRUNNABLE)'
 
-test: setup-tests ## Run the unit, simulation and end-to-end tests; takes ONLY=filter and TEST_POSTGRES=18
+test: setup-tests ## Run the unit, simulation and end-to-end tests; takes ONLY=filter, TEST_POSTGRES=18 and CLUSTERS=8
 	$(NEXTEST) --filterset 'not $(CONFORMANCE) and not $(UNRUNNABLE) and ($(or $(ONLY),all()))'
 
 test-newest: ## Run, on the newest Postgres, the tests that depend most on its version
@@ -63,11 +64,11 @@ open-bugs: setup-tests ## Run the scripts of the README's known issues, and expe
 lint: setup-tests ## Check the formatting, and run the linters and the type checker
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- --deny warnings
-	flake8 --max-line-length 120 scripts/plot.py scripts/record-release.py crates/silt/tests/end_to_end/tls
+	flake8 --max-line-length 120 scripts/plot.py scripts/record-release.py scripts/test-cost.py crates/silt/tests/end_to_end/tls
 	flake8 --config scripts/open-bugs/.flake8 scripts/open-bugs
-	mypy --strict --cache-dir target/mypy scripts/plot.py scripts/record-release.py scripts/open-bugs/run.py
+	mypy --strict --cache-dir target/mypy scripts/plot.py scripts/record-release.py scripts/test-cost.py scripts/open-bugs/run.py
 	scripts/open-bugs/run.py --check
-	shellcheck --severity warning scripts/far.sh scripts/package.sh
+	shellcheck --severity warning .ci/run .ci/stage scripts/far.sh scripts/package.sh
 	cc -Wall -Wextra -Werror -fsyntax-only scripts/far.c
 
 setup: ## Install the packages and the Rust toolchain that are missing
@@ -76,6 +77,9 @@ setup: ## Install the packages and the Rust toolchain that are missing
 # Built as for the tests: with assertions, and with the switches of the planted bugs.
 test-programs: setup-tests
 	cargo build --workspace --all-targets --locked
+
+postgres-suites: setup-tests
+	scripts/postgres-suites.sh
 
 setup-tests:
 	@scripts/setup.sh --tests
