@@ -5,7 +5,7 @@
 
 The archive also holds answers.json: what the release's own Postgres answered on each branch and at
 each recorded moment. The nodes are killed at the end, with WAL that is not uploaded. Whatever can
-expire is given a century, except a deleted branch. Needs psycopg.
+expire is given a century, except a deleted branch. Needs psycopg, and release 0.2 or later.
 """
 
 import argparse
@@ -74,9 +74,6 @@ class Recorder:
         variables = {"PATH": os.environ["PATH"], "SILT_DIR": str(self.home), **SETTINGS}
         command = [str(self.program), *line.split()]
         return subprocess.check_output(command, env=variables, text=True).strip()
-
-    def offers(self, command: str, word: str) -> bool:
-        return word in self.silt(f"{command} --help")
 
     def nodes(self) -> Any:
         return json.loads(self.silt("status --json"))["nodes"]
@@ -200,14 +197,13 @@ def fill_wide(cluster: Recorder) -> None:
     cluster.moment("wide/copied")
 
 
-def fill_disposable(cluster: Recorder) -> str:
-    """A disposable fork that was written, and its saved log. Returns an error from that log."""
+def fill_log(cluster: Recorder) -> str:
+    """A written fork and its saved log, under the name that earlier archives have. Returns an error from that log."""
     error = "recorded for later releases"
-    cluster.fork("shop/disposable", "main", "--disposable")
+    cluster.fork("shop/disposable", "main")
     cluster.write("shop/disposable")
     with suppress(psycopg.errors.RaiseException):
         cluster.sql("shop/disposable", f"do $$ begin raise '{error}'; end $$")
-    # Killed while it runs, the fork would stay tied to the recording machine.
     cluster.silt("compute stop shop/disposable")
     wait_until("a log is saved", lambda: any(it.is_file() for it in cluster.home.glob("**/server-logs/**/*")))
     return error
@@ -218,11 +214,9 @@ def has_witnesses(cluster: Recorder) -> bool:
 
 
 def fill(cluster: Recorder) -> dict[str, Any]:
-    is_version_2_or_later = cluster.offers("branch create", "--disposable")
-    if is_version_2_or_later:
-        wait_until("the catalog has witnesses", lambda: has_witnesses(cluster))
+    wait_until("the catalog has witnesses", lambda: has_witnesses(cluster))
     fill_shop(cluster)
-    logged_error = fill_disposable(cluster) if is_version_2_or_later else None
+    logged_error = fill_log(cluster)
     fill_wide(cluster)
     cluster.create_tenant("idle", shards=1)
     cluster.sql("idle/main", "insert into scratch select from generate_series(1, 100)")
@@ -231,10 +225,8 @@ def fill(cluster: Recorder) -> dict[str, Any]:
     cluster.silt("compute stop idle/main")
     cluster.silt("branch upload idle/main")
 
-    can_undelete = cluster.offers("branch", "undelete")
-    if can_undelete:
-        for line in ("protect shop/past", "protect shop/deleted", "unprotect shop/deleted"):
-            cluster.silt(f"branch {line}")
+    for line in ("protect shop/past", "protect shop/deleted", "unprotect shop/deleted"):
+        cluster.silt(f"branch {line}")
     cluster.silt("branch delete shop/deleted")
     deleted = cluster.heads.pop("shop/deleted")
     void_url = cluster.silt("url shop/past")
@@ -246,8 +238,7 @@ def fill(cluster: Recorder) -> dict[str, Any]:
     tokens, revoked = {"tenant": token("")["secret"]}, token("--note revoked")
     cluster.silt(f"token revoke {revoked['id']}")
     tokens["revoked"] = revoked["secret"]
-    if cluster.offers("token create", "--forks-only"):
-        tokens["forks_only"] = token(f"--forks-only --ttl {CENTURY}")["secret"]
+    tokens["forks_only"] = token(f"--forks-only --ttl {CENTURY}")["secret"]
 
     cluster.prepare("shop/main", "open")
     cluster.sql("shop/main", "insert into scratch select from generate_series(1, 100)")
@@ -266,7 +257,7 @@ def fill(cluster: Recorder) -> dict[str, Any]:
         "heads": cluster.heads,
         "urls": urls,
         "moments": cluster.moments,
-        "deleted": deleted if can_undelete else None,
+        "deleted": deleted,
         "void_url": void_url,
         "tokens": tokens,
         "unlogged_rows": int(unlogged_rows),
