@@ -401,7 +401,7 @@ See the new [SECURITY.md](../SECURITY.md) and [tokens, protection and limits](..
 
 ## Sequences and BRIN indexes: what to check if you used 0.1
 
-[What to check if you used 0.1](../docs/checks-after-0.1.md#sequences-and-brin-indexes) describes both faults, and has the SQL.
+[What to check if you used 0.1](../docs/old-releases.md#sequences-and-brin-indexes) describes both faults, and has the SQL.
 
 - **Importing a crashed data directory could write into the source**, if that had run `CREATE TABLESPACE` since its
   last checkpoint. If such an import failed, let the source recover and run `pg_amcheck --all --heapallindexed` on it, or

@@ -34,15 +34,19 @@ impl ClusterVersion {
     /// An import's superuser is `silt_admin`, and a fork keeps the unlogged rows that its parent has not changed.
     pub const FAITHFUL_COPIES: Self = Self(7);
 
-    /// The versions at which this program can be a node.
-    pub const SUPPORTED: RangeInclusive<Self> = Self::DRAINING..=Self::FAITHFUL_COPIES;
+    /// The versions at which this program can be a node. The first is that of the release before.
+    /// A cluster at an earlier one is raised to that when it starts with no older program in it.
+    pub const SUPPORTED: RangeInclusive<Self> = Self::RECORDED_ENDINGS..=Self::FAITHFUL_COPIES;
 
     /// Fails with `Conflict` unless a program that supports `range` can join a cluster at `self`.
     pub fn check_within(self, range: &RangeInclusive<Self>) -> Result<()> {
         let (oldest, newest) = (*range.start(), *range.end());
         let remedy = match self {
             _ if self > newest => "run the newer release of Silt that upgraded the cluster",
-            _ if self < oldest => "first upgrade the cluster with an earlier release of Silt",
+            _ if self < oldest => {
+                "go back to the release before, and run `silt upgrade finish` once every node runs \
+                 that; or stop the whole cluster, and start every node on this program"
+            }
             _ => return Ok(()),
         };
         Err(Error::conflict(format_args!(

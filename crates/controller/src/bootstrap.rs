@@ -30,6 +30,7 @@ pub struct Bootstrap {
     objects: Objects,
     nodes: Arc<Nodes>,
     pub rollback_guard: CatalogRollbackGuard,
+    pub older_programs: migrations::OlderPrograms,
     default_postgres: Option<PostgresVersion>,
     /// Set once object storage is known to be marked with it.
     cluster_id: OnceLock<u128>,
@@ -55,6 +56,7 @@ impl Bootstrap {
             objects,
             nodes,
             rollback_guard,
+            older_programs: Default::default(),
             default_postgres,
             cluster_id,
             has_tested_conditional_puts,
@@ -83,6 +85,7 @@ impl Bootstrap {
         let check = async {
             self.migrate().await?;
             self.check_objects(self.update_cluster(None).await?).await?;
+            self.older_programs.raise_if_all_are_gone(&self.rows).await?;
             // Whoever uses the catalog takes a node that the roster lacks for gone.
             self.nodes.learn(self.rows.all(Key::all()).await?);
             self.rollback_guard.vouch().await?;

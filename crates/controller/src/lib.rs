@@ -101,7 +101,6 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
             controller.history.clocks.keep_comparing(),
             controller.version.run(),
             migrations::in_background(&controller),
-            legacy::disposable::retire_until_upgraded(&controller),
             controller.snapshot_taker.run(&node),
             controller.deletions.keep_publishing(&node),
             healer.run(),

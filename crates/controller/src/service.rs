@@ -32,7 +32,10 @@ impl Service for Controller {
         known_directory: Option<u32>,
     ) -> Result<HeartbeatReply> {
         caller.require(&[heartbeat.role])?;
-        self.nodes.hear(&heartbeat)?;
+        // A node that is refused still gets the reply, whose cluster version makes it exit and say why.
+        if self.bootstrap.older_programs.admits(&heartbeat) {
+            self.nodes.hear(&heartbeat)?;
+        }
         let is_taken_out = self.nodes.roster().get(heartbeat.name).is_some_and(|node| {
             node.verdict().is_some() || node.row.is_draining && heartbeat.role == Role::Gateway
         });

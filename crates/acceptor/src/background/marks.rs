@@ -256,13 +256,7 @@ impl BackgroundTasks {
             (Ok(marks), _) if store.is_exposed_by_any(&marks) => Err(Error::damaged(format_args!(
                 "{peer} has seen this disk further on, so it is an old copy"
             ))),
-            (Ok(marks), shown) => {
-                // Release 0.2 has no other way to say so.
-                if !marks.is_empty() {
-                    store.standing.note_acquaintance(peer);
-                }
-                Ok(shown.is_ok())
-            }
+            (Ok(_), shown) => Ok(shown.is_ok()),
             (Err(_), _) => Ok(false),
         }
     }

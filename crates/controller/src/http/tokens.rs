@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
 use silt_api::{CreateToken, Done, List, ListQuery, Token};
-use silt_base::{ClusterVersion, Error, Result};
+use silt_base::{Error, Result};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
@@ -70,17 +70,14 @@ async fn create_token(
 /// The branch at a head that no longer holds what was masked in it by SQL.
 async fn prepare_source(controller: &Shared, path: BranchPath<'_>, by: Caller) -> Result<Source> {
     let before = controller.branches.get(path).await?;
-    // Earlier hosts do not know the call.
-    if controller.version.read().await? >= ClusterVersion::CHECKED_HISTORY {
-        let start = Occasion::Start(RequestId::without_key(by));
-        let (writer, _) = controller.waker.wake(path, start).await?;
-        // A rewrite would hold up production's queries. A forked `main` may be a masked copy.
-        let rewrites = before.is_fork() && !before.safeguards.is_protected;
-        let removed = controller.computes.remove_remnants(&writer, rewrites).await;
-        removed.map_err(|error| {
-            Error::unavailable(format_args!("cannot remove old values from {path}: {error}"))
-        })?;
-    }
+    let start = Occasion::Start(RequestId::without_key(by));
+    let (writer, _) = controller.waker.wake(path, start).await?;
+    // A rewrite would hold up production's queries. A forked `main` may be a masked copy.
+    let rewrites = before.is_fork() && !before.safeguards.is_protected;
+    let removed = controller.computes.remove_remnants(&writer, rewrites).await;
+    removed.map_err(|error| {
+        Error::unavailable(format_args!("cannot remove old values from {path}: {error}"))
+    })?;
     let (branch, _, head) = controller.branches.resolve(path, None).await?;
     match branch.timeline == before.timeline {
         true => Ok(Source::new(&branch, head.position)),

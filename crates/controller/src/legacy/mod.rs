@@ -1,6 +1,5 @@
 //! What only the data of earlier releases needs.
 
-pub mod disposable;
 pub mod restores;
 pub mod rows;
 pub mod stamps;

@@ -4,6 +4,7 @@
 //! has returned, so it must be safe to run again after a crash, and on two controllers at once, one
 //! of which may already be serving. A new cluster starts with every step recorded.
 
+mod older_programs;
 pub mod reached;
 pub mod readiness;
 mod version;
@@ -15,6 +16,7 @@ use futures::future::{BoxFuture, join_all};
 use silt_base::{ClusterVersion, Context, Error, Result};
 use silt_wire::release;
 
+pub use self::older_programs::OlderPrograms;
 pub use self::version::VersionKeeper;
 use crate::rows::{Key, Rows, Version};
 use crate::{Controller, legacy};
@@ -36,7 +38,8 @@ const BEFORE_OPENING: &[Step<Rows>] = &[
     },
 ];
 
-/// Run side by side by the leading controller while the cluster serves, each until it succeeds.
+/// Run by the leading controller while the cluster serves, each until it succeeds. Those of one
+/// version run side by side, after those of earlier versions.
 const IN_BACKGROUND: &[Step<Controller>] = &[
     // Not before opening, since it takes a controller to make room in a store that is full.
     Step {
@@ -48,11 +51,6 @@ const IN_BACKGROUND: &[Step<Controller>] = &[
         name: "earlier-wal",
         version: ClusterVersion::TAGGED_ROWS,
         run: |controller| legacy::wal::upload_all(controller).boxed(),
-    },
-    Step {
-        name: "disposable-forks",
-        version: ClusterVersion::SAFE_RESTORES,
-        run: |controller| legacy::disposable::retire_all(controller).boxed(),
     },
     Step {
         name: "start-of-stamps",
@@ -92,21 +90,21 @@ pub fn version_of_a_new_cluster() -> Version {
     Version::new(if is_old { oldest } else { newest }, steps)
 }
 
-/// Refuses a cluster whose version this program does not support, and otherwise leaves every row
+/// Refuses a cluster that is too new for this program, and otherwise leaves every row
 /// readable. `rows` must be unguarded.
 pub async fn before_opening(rows: &Rows) -> Result<()> {
     let Some(stored) = rows.get(&Key::<Version>::all()).await? else { return Ok(()) };
-    // Any later version is reached only by an operator's word, so that they can go back until then.
-    let oldest = ClusterVersion::DRAINING;
-    stored.cluster.max(oldest).check_within(&release::cluster_versions())?;
+    check_not_too_new(stored.cluster)?;
     for step in BEFORE_OPENING.iter().filter(|step| step.is_due(&stored)) {
         step.run_and_record(rows, rows).await?;
     }
-    // The programs of earlier versions speak another protocol, so there is no node to wait for.
-    if stored.cluster < oldest {
-        change_version(rows, |stored| stored.cluster = stored.cluster.max(oldest)).await?;
-    }
     Ok(())
+}
+
+/// Fails with `Conflict` if only a later release can read what `version` allows.
+pub fn check_not_too_new(version: ClusterVersion) -> Result<()> {
+    let supported = release::cluster_versions();
+    version.max(*supported.start()).check_within(&supported)
 }
 
 async fn change_version(rows: &Rows, change: impl Fn(&mut Version) + Copy + Send) -> Result<()> {
@@ -124,7 +122,9 @@ pub async fn in_background(controller: &Controller) {
     let rows = &controller.rows;
     let attempt = async |step: &Step<Controller>| {
         let stored = rows.get(&Key::<Version>::all()).await?.ok_or_else(missing)?;
-        if step.is_due(&stored) && controller.nodes.is_leader() {
+        let is_next =
+            !IN_BACKGROUND.iter().any(|it| it.version < step.version && it.is_due(&stored));
+        if step.is_due(&stored) && is_next && controller.nodes.is_leader() {
             return step.run_and_record(controller, rows).await.map(|()| true);
         }
         Ok(stored.migrated.contains(step.name))

@@ -67,9 +67,7 @@ impl VersionKeeper {
             if !older.is_empty() {
                 return refuse(&format_args!("first upgrade or remove {older}"));
             }
-            // Later steps may wait: 0.2's command line asks for each version in turn, with no pause.
-            let cluster = ClusterVersion::DRAINING;
-            if has_steps_due(&Version { cluster, ..stored.clone() }) {
+            if has_steps_due(&stored) {
                 return refuse(&"the migrations of the last upgrade are not finished");
             }
             transaction.put(&Version { cluster: wanted, ..stored });

@@ -32,7 +32,7 @@ impl CatalogRestore {
     pub async fn run(&self) -> Result<()> {
         tracing::warn!(edition = self.lost, "going on with an old catalog, as told");
         if let Some(reached) = reached::newest(&self.objects).await? {
-            reached.check_within(&silt_wire::release::cluster_versions())?;
+            crate::migrations::check_not_too_new(reached)?;
             let keep_finished = self.rewrite(|transaction, stored: Version| {
                 transaction.put(&Version { cluster: stored.cluster.max(reached), ..stored });
             });

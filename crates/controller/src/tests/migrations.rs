@@ -293,7 +293,7 @@ async fn a_catalog_of_version_1_is_raised_before_it_is_opened() {
     stored().await.unwrap_err();
     controller.bootstrap.check_catalog().await.unwrap();
     let raised = stored().await.unwrap().unwrap();
-    assert_eq!(raised.cluster, ClusterVersion::DRAINING);
+    assert_eq!(raised.cluster, ClusterVersion::RECORDED_ENDINGS);
     assert_eq!(raised.migrated, migrations::version_of_a_new_cluster().migrated);
 }
 
@@ -329,10 +329,9 @@ async fn the_version_rises_only_when_asked_once_every_node_supports_it_and_its_s
     assert!(refusal(next).await.contains("upgrade or remove down"));
 
     upgrade(Role::Acceptor, "down").await;
-    let mut finished = rows.get(&Key::<Version>::all()).await.unwrap().unwrap();
+    let finished = rows.get(&Key::<Version>::all()).await.unwrap().unwrap();
     fixture.put(&Version::new(present, [])).await;
     assert!(refusal(next).await.contains("migrations"));
-    assert!(finished.migrated.remove("start-of-stamps"));
     fixture.put(&finished).await;
     assert!(refusal(ClusterVersion(newest.0 + 1)).await.contains("upgrade or remove"));
     assert_eq!(version.read().await, Ok(present));

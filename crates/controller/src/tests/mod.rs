@@ -18,6 +18,7 @@ mod migrations;
 mod object_storage;
 mod old_catalog;
 mod old_restores;
+mod older_programs;
 mod operators;
 mod plans;
 mod quota;

@@ -3,6 +3,7 @@
 use super::confirmations::serve_on;
 use super::*;
 use crate::branches::tail_name;
+use crate::rows::EndedBoot;
 
 #[tokio::test]
 async fn a_tail_that_is_set_aside_has_a_superuser_only_if_its_branch_had() {
@@ -34,6 +35,16 @@ async fn a_mistyped_host_or_boot_is_not_declared_off() {
         let outcome = api.declare_off(host, &boot.to_string()).await;
         assert_eq!(kind(outcome), Some(ErrorKind::NotFound));
     }
+}
+
+#[tokio::test]
+async fn a_host_that_was_declared_off_counts_as_running_once_it_reports() {
+    let fixture = Fixture::new().await;
+    let (Controller { computes, rows, .. }, host, boot) =
+        (&fixture.controller, name("host"), BootId(1));
+    fixture.put(&EndedBoot { host, boot }).await;
+    computes.hear_report(host, boot, &[], &[], &[]).await.unwrap();
+    assert!(rows.get(&EndedBoot::at(host, boot)).await.unwrap().is_none());
 }
 
 /// A known issue: see the README.

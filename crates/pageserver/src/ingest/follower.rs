@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use silt_base::{Error, ErrorKind, Lsn, Membership, Result};
 use silt_log_client::Reader;
 use silt_log_client::members_object::last_ending;
-use tokio::sync::SemaphorePermit;
 
 use super::Feed;
 use super::budget::{Fetched, Share};
@@ -33,19 +32,11 @@ pub(super) struct Follower<'a> {
     last_inquiry: Option<Instant>,
     /// When it last had log to ingest, or a call that waited.
     last_needed: Instant,
-    /// Held for a read that nobody has asked for.
-    turn_to_poll: Option<SemaphorePermit<'a>>,
 }
 
 impl<'a> Follower<'a> {
     pub fn new(feed: &'a Arc<Feed>) -> Self {
-        Self {
-            feed,
-            pause: PAUSE_MIN,
-            last_inquiry: None,
-            last_needed: Instant::now(),
-            turn_to_poll: None,
-        }
+        Self { feed, pause: PAUSE_MIN, last_inquiry: None, last_needed: Instant::now() }
     }
 
     /// Returns only a failure that trying again would not mend.
@@ -111,7 +102,6 @@ impl<'a> Follower<'a> {
     }
 
     fn is_dormant(&mut self) -> bool {
-        self.turn_to_poll = None;
         if self.feed.lag() > 0 || self.feed.wanted() != Lsn::ZERO {
             self.last_needed = Instant::now();
         }
@@ -120,11 +110,8 @@ impl<'a> Follower<'a> {
 
     async fn until_needed(&mut self) {
         // A call that comes between the look and the wait leaves its notification behind.
-        tokio::select! {
-            biased;
-            () = self.feed.is_awaited.notified() => self.last_needed = Instant::now(),
-            turn = self.feed.pool.turn_to_poll() => self.turn_to_poll = Some(turn),
-        }
+        self.feed.is_awaited.notified().await;
+        self.last_needed = Instant::now();
     }
 
     fn reader(&self, membership: Option<Membership>, from: Lsn) -> Result<Reader> {
@@ -170,9 +157,7 @@ impl<'a> Follower<'a> {
                 () = self.until_needed() => {}
                 () = tokio::time::sleep(QUIET_MAX), if may_miss_log => {}
             }
-            if self.turn_to_poll.is_none() {
-                return Ok(());
-            }
+            return Ok(());
         }
         let mut membership = self.feed.membership.subscribe();
         tokio::time::timeout(self.pause, membership.changed()).await.ok();

@@ -11,18 +11,14 @@ mod follower;
 
 pub(crate) use budget::{IngestBudget, Share};
 pub(crate) use feed::Feed;
+use silt_base::Result;
 use silt_base::runtimes::Background;
-use silt_base::{ClusterVersion, Result};
 use silt_log_client::Acceptors;
 use silt_objects::Objects;
 use silt_wire::Node;
 use silt_wire::protocol::control;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinHandle;
-
-/// How many followers of quiet logs poll at once, for as long as any must.
-const QUIET_POLLS_MAX: usize = 256;
 
 /// Threads for background work, so that none of it delays a read, and where it finds the log.
 pub(crate) struct IngestPool {
@@ -30,8 +26,6 @@ pub(crate) struct IngestPool {
     pub acceptors: Acceptors,
     control: control::Client,
     pub objects: Objects,
-    node: Node,
-    quiet_polls: Semaphore,
 }
 
 impl IngestPool {
@@ -43,19 +37,8 @@ impl IngestPool {
             acceptors: Acceptors::new(node.dialer()),
             control: node.control().clone(),
             objects,
-            node: node.clone(),
-            quiet_polls: Semaphore::new(QUIET_POLLS_MAX),
         };
         Ok((pool, runtime))
-    }
-
-    /// Writers of Silt 0.2 wake no follower. So while the cluster may have some, followers of quiet
-    /// logs take turns to poll. Afterwards this never returns.
-    async fn turn_to_poll(&self) -> SemaphorePermit<'_> {
-        if self.node.controllers().cluster_version() >= Some(ClusterVersion::SAFE_RESTORES) {
-            return std::future::pending().await;
-        }
-        self.quiet_polls.acquire().await.expect("nothing closes it")
     }
 
     pub fn spawn<T: Send + 'static>(

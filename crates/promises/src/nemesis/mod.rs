@@ -9,7 +9,7 @@ mod endings;
 mod etcd;
 mod network;
 mod node;
-pub mod operator;
+mod operator;
 mod starvation;
 mod strike;
 mod upgrade;

@@ -65,20 +65,5 @@ pub async fn silt(cluster: &Cluster, line: &str) -> Result<String> {
 
 /// Accepts the loss of whatever is listed, and calls no node switched off.
 pub async fn rescue(cluster: &Cluster) -> Result<()> {
-    while let Err(complaint) = silt(cluster, "rescue --accept-loss").await {
-        if !declare_replaced_host_off(&cluster.target.api()?, &complaint.to_string()).await {
-            return Err(complaint);
-        }
-    }
-    Ok(())
-}
-
-/// Does what a disposable fork's `refusal` advises, but only for a host that runs again on another
-/// disk. So one that was only killed or paused gets no help. Returns whether it has.
-pub async fn declare_replaced_host_off(api: &silt_api::Client, refusal: &str) -> bool {
-    let advice =
-        refusal.split_once("now on another").and_then(|it| it.1.split_once("declare-off "));
-    let named = advice.and_then(|it| it.1.split_once('`')?.0.split_once(' '));
-    let Some((host, boot)) = named else { return false };
-    api.declare_off(host, boot).await.is_ok()
+    silt(cluster, "rescue --accept-loss").await.map(drop)
 }

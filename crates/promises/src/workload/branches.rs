@@ -53,28 +53,16 @@ impl Client {
         }
     }
 
-    /// Forks at a moment of `landmark`, or else at the head. Half of the forks ask to be
-    /// disposable, which only a controller of 0.2 grants.
+    /// Forks at a moment of `landmark`, or else at the head.
     pub async fn fork(
         &mut self,
         parent: &Branch,
         landmark: Option<Landmark>,
     ) -> Result<Arc<Branch>> {
-        let disposable = self.random.random();
-        self.fork_as(parent, landmark, disposable).await
-    }
-
-    pub async fn fork_as(
-        &mut self,
-        parent: &Branch,
-        landmark: Option<Landmark>,
-        disposable: bool,
-    ) -> Result<Arc<Branch>> {
         let at = landmark.map(|landmark| landmark.any_moment(&mut self.random));
         let (world, id, start) = (&self.world, self.world.next_branch_id(), now());
         let request = CreateBranch {
             at,
-            disposable,
             ttl_seconds: Some(TIME_TO_LIVE_SECONDS),
             ..CreateBranch::fork(fork_name(id), &parent.name)
         };

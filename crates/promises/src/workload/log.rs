@@ -28,7 +28,7 @@ impl Client {
     pub async fn contend_for_logs(mut self) {
         while self.rest(CONTEST_PAUSE_MS).await {
             let main = self.tenant().main.clone();
-            let Ok(branch) = self.fork_as(&main, None, false).await else { continue };
+            let Ok(branch) = self.fork(&main, None).await else { continue };
             let [first, second] = [(); 2].map(|()| ChaCha8Rng::from_rng(&mut self.random));
             let open = Contest::open(&self.world, self.tenant(), &branch);
             if let Ok(contest) = self.world.attempt("open a log", open).await {

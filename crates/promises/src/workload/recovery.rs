@@ -12,7 +12,6 @@ use silt_base::{Error, ErrorKind, Result};
 use super::lane_writer::LaneWriter;
 use super::session::Session;
 use super::world::{Branch, Tenant, World, within};
-use crate::nemesis::operator::declare_replaced_host_off;
 use crate::record::{Operation, now};
 
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(120);
@@ -51,7 +50,6 @@ where
         }
         // amcheck reports a bad index as an error, which a later success must not hide.
         world.record_failure(begun, "examine", &error);
-        declare_replaced_host_off(&world.api, &error.to_string()).await;
         tokio::time::sleep(RETRY_PAUSE).await;
     };
     let problem = problem.map(|error| format!("{error:?}"));

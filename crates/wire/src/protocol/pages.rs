@@ -88,7 +88,7 @@ pub struct Changes {
 pub enum Moment {
     Position(Lsn),
     /// The end of the last commit record, or of a later one that changed which transactions are
-    /// prepared. Page servers of 0.2 give the commit in any case.
+    /// prepared.
     LastCommit,
     /// The end of the last commit that its host dated by this time, for WAL that has no stamps.
     HostTime(SystemTime),
@@ -188,7 +188,7 @@ crate::service! {
     /// How far the server has ingested the subject's own timeline, or `None` if that is not in its
     /// memory. Opens nothing, so it evicts no other timeline's WAL that is not uploaded.
     ///
-    /// A writer's call also wakes a follower that sleeps. Silt 0.2, whose followers do not, denies it.
+    /// A writer's call also wakes a follower that sleeps.
     fn ingested(subject: Subject) -> Option<Lsn>;
 
     /// Every key of this shard that was written or erased after `after` and up to `upto`, and
@@ -241,6 +241,6 @@ crate::service! {
     fn save_last_copies() -> LastCopies;
 
     /// Has the owner refuse the LSNs after `last_kept` for good, so that `clean` drops their versions.
-    /// All the timeline's WAL must be uploaded. It needs `ClusterVersion::RECORDED_ENDINGS`.
+    /// All the timeline's WAL must be uploaded.
     fn give_up_after(subject: Subject, last_kept: Lsn) -> ();
 }

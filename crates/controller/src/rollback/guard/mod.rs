@@ -85,7 +85,7 @@ struct Seen {
     attempts: u64,
     /// The last one that it knows to be committed. Its copy may still be on its way.
     last_raise: Option<Raise>,
-    /// The last that it made itself, once no controller of an earlier release can drop that from [`Raises`].
+    /// The last that it made itself.
     own: Option<Raise>,
     /// The newest of a listing that the catalog has passed.
     copied: Option<Raise>,

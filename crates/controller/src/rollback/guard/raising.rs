@@ -3,12 +3,12 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use silt_base::{ClusterVersion, Result};
+use silt_base::Result;
 
 use super::checks::{check, check_own, check_raises, put_back};
 use super::{CatalogRollbackGuard, Listing, Seen};
 use crate::metrics::METRICS;
-use crate::rows::{Appointment, CommitTrace, Edition, Key, Raise, Raises, Row, Version};
+use crate::rows::{Appointment, CommitTrace, Edition, Key, Raise, Raises, Row};
 
 const TRACE_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 const DELETIONS_PER_TRANSACTION: usize = 100;
@@ -18,8 +18,6 @@ pub(super) struct Raised {
     pub raise: Raise,
     pub raises: Raises,
     pub appointment: Option<Appointment>,
-    /// Whether it can be [`Seen::own`].
-    stays_listed: bool,
 }
 
 impl CatalogRollbackGuard {
@@ -35,12 +33,11 @@ impl CatalogRollbackGuard {
         let rows = self.rows.speculative();
         let (traces, further_traces) = &self.rows.traces().awaited();
         let raise = rows.transact(|transaction| async move {
-            let keys = (Key::all(), Key::all(), Key::<Appointment>::all(), Key::<Version>::all());
-            let (edition, raises, mut appointment, version) = tokio::try_join!(
+            let keys = (Key::all(), Key::all(), Key::<Appointment>::all());
+            let (edition, raises, mut appointment) = tokio::try_join!(
                 transaction.get(&keys.0),
                 transaction.get(&keys.1),
                 transaction.get(&keys.2),
-                transaction.get(&keys.3),
             )?;
             let Edition(edition) = edition.unwrap_or_default();
             check(edition, least)?;
@@ -66,14 +63,12 @@ impl CatalogRollbackGuard {
                     transaction.put(&*appointment);
                 }
             }
-            let stays_listed =
-                version.is_some_and(|it| it.cluster >= ClusterVersion::CHECKED_HISTORY);
-            Ok(Raised { raise, raises, appointment, stays_listed })
+            Ok(Raised { raise, raises, appointment })
         });
         let raised = raise.await?;
         METRICS.catalog_raises.inc();
         (seen.edition, seen.last_raise) = (raised.raise.edition, Some(raised.raise));
-        seen.own = raised.stays_listed.then_some(raised.raise);
+        seen.own = Some(raised.raise);
         self.note_appointment(raised.appointment.as_ref());
         if self.rows.lacks_any(further_traces).await? {
             return Err(put_back(least));

@@ -13,7 +13,7 @@ const LOGIN_INTERVAL_MIN: Duration = Duration::from_secs(5);
 pub async fn hold_gateway(url: &str, driver: Driver) -> Infallible {
     let Some(gateway) = only_gateway(url, driver) else { return std::future::pending().await };
     loop {
-        // A gateway of Silt 0.2 refuses this, and the run goes on without.
+        // The run goes on without it if the gateway refuses.
         let _ = tokio::join!(gateway.stay_logged_in(), sleep(LOGIN_INTERVAL_MIN));
     }
 }

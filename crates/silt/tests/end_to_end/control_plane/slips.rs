@@ -29,11 +29,11 @@ async fn every_operation_refuses_a_parameter_that_it_does_not_know() {
 async fn an_update_and_a_start_refuse_a_key_that_came_with_another_body() {
     let shop = Shop::start().await;
     shop.fork("pr", "main", None).await.unwrap();
-    let (ordinary, takeover) = (json!({"disposable": false}), json!({"takeover": true}));
+    let (for_ever, takeover) = (json!({"ttl_seconds": null}), json!({"takeover": true}));
     for (method, path, first, second) in [
-        (Method::PATCH, "pr", ordinary.clone(), json!({"ttl_seconds": 0})),
+        (Method::PATCH, "pr", for_ever.clone(), json!({"ttl_seconds": 0})),
         (Method::PATCH, "pr", json!({}), json!({"ttl_seconds": 0})),
-        (Method::PATCH, "pr", json!({"ttl_seconds": 3600}), ordinary),
+        (Method::PATCH, "pr", json!({"ttl_seconds": 3600}), for_ever),
         (Method::POST, "main/compute/start", json!({}), takeover.clone()),
         (Method::POST, "main/compute/start", takeover, json!({})),
     ] {
@@ -95,18 +95,6 @@ async fn rights_that_were_taken_from_app_do_not_come_back_with_the_past() {
     assert_refused("shop/main").await;
     cluster.connect("shop/main --admin").await.execute("alter role app nosuperuser").await;
     cluster.connect("shop/main").await;
-}
-
-#[tokio::test]
-async fn a_fork_that_a_controller_of_0_2_started_takes_no_superuser_either() {
-    let builder = silt_testkit::Cluster::builder().setting("SILT_PLANTED_BUG", "starts-of-0.2");
-    let cluster = builder.start().await;
-    cluster.silt("tenant create shop").await;
-    cluster.connect("shop/main --admin").await.execute("alter role app superuser").await;
-    cluster.silt("branch create shop/pr").await;
-    let refusal = Session::try_connect(&cluster.url("shop/pr").await).await.err();
-    assert!(refusal.is_some_and(|it| it.contains("is a superuser")));
-    assert_eq!(cluster.connect("shop/main").await.value("show is_superuser").await, "on");
 }
 
 #[tokio::test]

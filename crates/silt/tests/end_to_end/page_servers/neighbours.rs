@@ -99,13 +99,6 @@ async fn so_does_the_commit_of_a_writer_that_is_killed_at_once() {
     commit_after_a_quiet_time(without_host_cache(), true).await;
 }
 
-#[tokio::test]
-async fn so_does_a_silent_writer_s_commit_until_the_upgrade_is_finished() {
-    let builder = without_host_cache()
-        .setting("SILT_PLANTED_BUG", "writers-are-silent,new-clusters-are-not-upgraded");
-    commit_after_a_quiet_time(builder, false).await;
-}
-
 async fn commit_after_a_quiet_time(builder: Builder, is_killed: bool) {
     let builder = builder.arguments("--pageservers 1").setting("SILT_FLOOR_AGE", "1h");
     let cluster = &builder.setting("SILT_LOG_UPLOAD_AGE", "1h").start().await;

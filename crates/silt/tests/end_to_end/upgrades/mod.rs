@@ -6,5 +6,4 @@ mod old_wal;
 mod origins;
 mod release;
 mod time_to_live;
-mod tokens;
 mod unlogged_indexes;

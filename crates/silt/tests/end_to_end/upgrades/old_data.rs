@@ -110,8 +110,6 @@ async fn check_branch_settings(upgraded: &Upgraded) {
         assert_eq!(expiry.is_some(), branch == "expiring");
     }
     if let Some(error) = &answers.logged_error {
-        let is_ordinary = async || !api.branch("shop", "disposable").await.unwrap().disposable;
-        silt_testkit::until("the disposable fork is ordinary", is_ordinary).await;
         let log = cluster.silt("logs shop/disposable").await;
         assert!(log.contains(error), "{log}");
     }

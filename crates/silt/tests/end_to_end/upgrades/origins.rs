@@ -1,10 +1,10 @@
-//! The progress of replication origins is kept only once no compute of 0.2 can come between.
+//! The progress of replication origins is kept on a branch whose earlier computes did not keep it.
 
 use super::release::Upgraded;
 use crate::branches::import_sources::primary;
 
 #[tokio::test]
-async fn progress_is_kept_from_the_first_start_after_the_upgrade_is_finished() {
+async fn progress_is_kept_from_the_first_start_after_the_upgrade() {
     let Upgraded { cluster, .. } = Upgraded::from("version-3").await;
     let after_a_stop = async |statement: &str| {
         cluster.connect("shop/main --admin").await.execute(statement).await;
@@ -14,17 +14,13 @@ async fn progress_is_kept_from_the_first_start_after_the_upgrade_is_finished() {
     };
     let advance = |to| format!("select pg_replication_origin_advance('feed', '{to}')");
     let create = format!("select pg_replication_origin_create('feed'); {}", advance("50/0"));
-    assert_eq!(after_a_stop(&create).await, [""; 0]);
+    assert_eq!(after_a_stop(&create).await, ["50/0"]);
+    assert_eq!(after_a_stop(&advance("0/5")).await, ["0/5"]);
+
     let (mut source, session) = primary(1).await;
     session.execute(&create).await;
     source.crash();
-    let import = format!("tenant import fed --from {}", source.data().display());
-    assert!(cluster.try_silt(&import).await.failure().contains("silt upgrade finish"));
-
-    cluster.silt("upgrade finish").await;
-    cluster.silt(&import).await;
+    cluster.silt(&format!("tenant import fed --from {}", source.data().display())).await;
     let progress = "select pg_replication_origin_progress('feed', false)";
     assert_eq!(cluster.connect("fed/main --admin").await.value(progress).await, "50/0");
-    assert_eq!(after_a_stop("select").await, [""; 0]);
-    assert_eq!(after_a_stop(&advance("0/5")).await, ["0/5"]);
 }
