@@ -36,6 +36,8 @@ const ADMIN_OPTIONS: &str = r#"-c search_path="$user",\ public"#;
 /// A client that has proven a password.
 pub struct Authenticated {
     pub credential: Credential,
+    /// As the client named it. The credential's is `app` if this is an ordinary `admin`.
+    pub role: String,
     pub address: SocketAddr,
     /// It wants no session: see [`Login::HOLD_SUFFIX`].
     is_hold: bool,
@@ -227,37 +229,50 @@ async fn authenticate(
     // not know, and Postgres would refuse them.
     startup.remove("connect_timeout");
     startup.remove("channel_binding");
-    if login.role == Login::ADMIN_ROLE {
-        let own = startup.get("options")?;
-        startup.set("options", &format!("{ADMIN_OPTIONS} {own}"));
-    }
     if let Some(fallback) = startup.negotiate() {
         send(client, &fallback.encode()).await?;
     }
     // The password is fetched and salted while the client does its own salting.
     let challenge = async { (challenge(gateway, binding, client).await, Instant::now()) };
-    let ((proof, presented), (mut found, mut took)) =
+    // A tenant may have an ordinary role `admin`, which the branch's password opens as it does `app`.
+    let as_ordinary = (login.role == Login::ADMIN_ROLE)
+        .then(|| Login { role: Login::OWNER_ROLE.into(), ..login.clone() });
+    let ((proof, presented), found) =
         tokio::join!(challenge, timed(gateway.router.credential(&login)));
     let (exchange, proof) = proof?;
     let check = |credential: &Credential| exchange.finish(&proof, &credential.salted);
-    // The client may have a newer password than the one remembered.
-    if matches!(&found, Ok(Some(last)) if last.is_remembered && check(last).is_none()) {
-        (found, took) = timed(gateway.router.confirmed_credential(&login)).await;
+    let prove = async |login: &Login, (mut found, mut took): (Result<Option<Credential>>, _)| {
+        // The client may have a newer password than the one remembered.
+        if matches!(&found, Ok(Some(last)) if last.is_remembered && check(last).is_none()) {
+            (found, took) = timed(gateway.router.confirmed_credential(login)).await;
+        }
+        let padding = if found.is_err() { routing::padded(took) } else { Duration::ZERO };
+        (found.map(|found| found.and_then(|it| Some((check(&it)?, it)))), padding)
+    };
+    let (mut proven, mut padding) = prove(&login, found).await;
+    if let Some(login) = as_ordinary.filter(|_| !matches!(proven, Ok(Some(_)))) {
+        let (second, more) = prove(&login, timed(gateway.router.credential(&login)).await).await;
+        padding += more;
+        if matches!(second, Ok(Some(_))) {
+            proven = second;
+        }
     }
-    let proven = found.map(|found| found.and_then(|it| Some((check(&it)?, it))));
     let Ok(Some((outcome, credential))) = proven else {
         // Neither the words nor the time of the refusal tell a stranger which branches exist.
         let who: String = login.to_string().chars().take(LOGGED_NAME_LENGTH_MAX).collect();
-        let padding = if proven.is_err() { routing::padded(took) } else { Duration::ZERO };
         fail_login(peer, &who, presented + padding).await;
         let Login { tenant, branch, .. } = &login;
         return proven.and(Err(Error::denied(format_args!(
             "password authentication failed for {tenant}/{branch}, or there is no such branch"
         ))));
     };
+    if credential.login.role == Login::ADMIN_ROLE {
+        let own = startup.get("options")?;
+        startup.set("options", &format!("{ADMIN_OPTIONS} {own}"));
+    }
     let reply = Message::sasl(SaslStep::Outcome, &outcome).encode();
     let address = SocketAddr::new(peer.ip().to_canonical(), peer.port());
-    Ok(Authenticated { credential, reply, address, is_hold })
+    Ok(Authenticated { credential, role: login.role, reply, address, is_hold })
 }
 
 async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {

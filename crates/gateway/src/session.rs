@@ -56,18 +56,17 @@ impl<'a> Attached<'a> {
     pub async fn start(
         gateway: &'a Gateway,
         can_hand_over: bool,
-        Authenticated { credential, address, .. }: &Authenticated,
+        Authenticated { credential, role, address, .. }: &Authenticated,
         startup: &Startup,
     ) -> Result<Self> {
         let _slot = take_place(gateway, &credential.login)?;
         let began = Instant::now();
-        let role = &credential.login.role;
-        let is_built_in = [Login::OWNER_ROLE, Login::ADMIN_ROLE].contains(&role.as_str());
-        let ordinary_role = (!is_built_in).then(|| role.clone());
+        let is_tenants = credential.login.role != Login::ADMIN_ROLE;
+        let ordinary_role = (is_tenants && role != Login::OWNER_ROLE).then(|| role.clone());
         let mut request = SessionRequest {
             packet: startup.encode(),
             ordinary_role,
-            is_tenants: role != Login::ADMIN_ROLE,
+            is_tenants,
             is_app_ordinary: credential.is_app_ordinary,
             wants_ticket: true,
             client: Some(ClientInfo { address: *address }),

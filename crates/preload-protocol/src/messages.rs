@@ -134,6 +134,11 @@ pub struct NewSession {
     pub address: Option<SocketAddr>,
 }
 
+/// As the user of an operator's or the host's session, this stands for the bootstrap superuser, whose
+/// name only Postgres knows. The library writes that name over it, so it is as long as a name can be.
+pub const FIRST_SUPERUSER: &str = "pg_the_bootstrap_superuser_whatever_name_it_has_in_this_cluster";
+const _: () = assert!(FIRST_SUPERUSER.len() == 63);
+
 /// A page in the scratch file that the library would like to evict.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Candidate {

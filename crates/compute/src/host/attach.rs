@@ -5,8 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use silt_base::{Error, Result};
+use silt_postgres::image::IMPORTED_ADMIN_ROLE;
 use silt_tls_records::Keys;
 use silt_wire::protocol::compute::SessionRequest;
+use silt_wire::protocol::control::Login;
 use silt_wire::transport::handover::Inbox;
 use silt_wire::transport::lanes::{self, Lanes};
 use silt_wire::transport::{until_peer_vanishes, write_message};
@@ -18,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::roster::Entry;
 use crate::compute::Compute;
+use crate::postmaster::name_superuser;
 use crate::session::{Client, Session, over};
 
 /// Less than a gateway waits for a host.
@@ -32,7 +35,7 @@ type CancelKey = u64;
 /// Answers the gateway, and starts the session. That outlives this call, which a stopping host drops.
 pub async fn attach(
     entry: &Entry,
-    request: SessionRequest,
+    mut request: SessionRequest,
     mut gateway: Stream,
     lanes: &Arc<Lanes>,
 ) -> Result<()> {
@@ -41,6 +44,9 @@ pub async fn attach(
     let ticket = inbox.as_ref().map(Inbox::ticket);
     write_message(&mut gateway, &admitted.as_ref().map(|_| ticket)).await?;
     let session = admitted?;
+    if !request.is_tenants {
+        name_superuser(&mut request.packet);
+    }
 
     let Some(inbox) = inbox else {
         let abandoned = CancellationToken::new();
@@ -131,6 +137,11 @@ async fn check_role(compute: &Compute, role: Option<&str>) -> Result<()> {
     let ask = compute.roles.is_superuser(role, || compute.sessions.connect_host());
     match compute.termination().guard(ask).await.map_err(over)?? {
         Some(false) => Ok(()),
+        Some(true) if [Login::ADMIN_ROLE, IMPORTED_ADMIN_ROLE].contains(&role) => {
+            Err(Error::denied(format_args!(
+                "password authentication failed for the superuser {role:?}: use `silt url --admin`"
+            )))
+        }
         Some(true) if compute.has_superuser => Ok(()),
         Some(true) => {
             Err(Error::denied(format_args!("{role:?} is a superuser: use `silt url --admin`")))

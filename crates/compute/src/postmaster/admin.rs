@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use silt_base::{Error, PostgresVersion, Result};
 use silt_postgres::directory::superuser_options;
-use silt_postgres::image::{ADMIN_ROLE, APP_DATABASE, APP_ROLE};
+use silt_postgres::image::{APP_DATABASE, APP_ROLE};
+use silt_preload_protocol::FIRST_SUPERUSER;
+use silt_wire::protocol::control::Login;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, OnceCell};
@@ -20,6 +22,9 @@ const DATABASES: [&str; 3] = ["postgres", "template1", APP_DATABASE];
 /// This is the answer to some 10,000 questions.
 const RECEIVED_BYTES_MAX: u64 = 1 << 20;
 const RELAYED_BYTES: usize = 8 << 10;
+/// A startup packet begins with its length, and the protocol's version.
+const LENGTH_BYTES: usize = size_of::<u32>();
+const HEADER_BYTES: usize = 2 * LENGTH_BYTES;
 
 /// Postgres has no call that flushes its WAL, but the commit of an empty message does.
 const FLUSH: &str = "select pg_logical_emit_message(true, 'silt', '') \
@@ -63,7 +68,7 @@ impl AdminSession {
     pub async fn enter(database: &[u8], backend: Backend) -> Result<Self> {
         let Backend { socket: backend, version } = backend;
         let mut config = Config::new();
-        config.user(ADMIN_ROLE).application_name("silt").options(superuser_options(version));
+        config.user(FIRST_SUPERUSER).application_name("silt").options(superuser_options(version));
         let (ours, theirs) = tokio::io::duplex(RELAYED_BYTES);
         let _relay = AbortOnDropHandle::new(tokio::spawn(relay(theirs, backend, database.into())));
         let (reader, writer) = tokio::io::split(ours);
@@ -83,20 +88,35 @@ impl AdminSession {
 }
 
 /// Adds to the startup packet what the client library cannot say: a database's name has no encoding,
-/// and not every database can be converted to UTF-8. The last value of a parameter counts.
+/// and not every database can be converted to UTF-8.
 async fn relay(
     mut client: DuplexStream,
     mut backend: UnixStream,
     database: Vec<u8>,
 ) -> std::io::Result<()> {
-    const LENGTH_BYTES: usize = size_of::<u32>();
-    let mut packet = vec![0; client.read_u32().await? as usize - LENGTH_BYTES];
-    client.read_exact(&mut packet).await?;
-    packet.pop();
-    packet.extend([b"client_encoding\0SQL_ASCII\0database\0", &database[..], b"\0\0"].concat());
-    let length = (LENGTH_BYTES + packet.len()) as u32;
-    backend.write_all(&[&length.to_be_bytes(), &packet[..]].concat()).await?;
+    let mut packet = vec![0; client.read_u32().await? as usize];
+    client.read_exact(&mut packet[LENGTH_BYTES..]).await?;
+    set_parameter(&mut packet, "client_encoding", b"SQL_ASCII");
+    set_parameter(&mut packet, "database", &database);
+    backend.write_all(&packet).await?;
     tokio::io::copy_bidirectional(&mut client, &mut backend).await.map(drop)
+}
+
+/// Has an operator's startup packet name the superuser. The user `admin` of `silt url --admin` is that
+/// role's name only in a tenant that was not imported.
+pub fn name_superuser(packet: &mut Vec<u8>) {
+    let words = Vec::from_iter(packet.get(HEADER_BYTES..).unwrap_or_default().split(|it| *it == 0));
+    if words.chunks(2).any(|pair| pair == [b"user", Login::ADMIN_ROLE.as_bytes()]) {
+        set_parameter(packet, "user", FIRST_SUPERUSER.as_bytes());
+    }
+}
+
+/// The last value of a parameter counts.
+fn set_parameter(packet: &mut Vec<u8>, name: &str, value: &[u8]) {
+    packet.pop();
+    packet.extend([name.as_bytes(), b"\0", value, b"\0\0"].concat());
+    let length = packet.len() as u32;
+    packet[..LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
 }
 
 /// Asks about roles at each login. Logins that come close together share one [`AdminSession`].

@@ -28,7 +28,7 @@ use silt_preload_protocol::{ControlBlock, NewSession, encode};
 use silt_sandbox::{Priority, Sandbox};
 use tokio_util::sync::CancellationToken;
 
-pub use self::admin::{AdminSession, Backend, Roles, failed};
+pub use self::admin::{AdminSession, Backend, Roles, failed, name_superuser};
 pub use self::launcher::{LIBRARY, Launcher};
 pub use self::log_tail::LogTail;
 pub use self::setting_list::SettingList;

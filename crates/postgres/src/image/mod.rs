@@ -51,7 +51,10 @@ use crate::{Fork, PageId, RelationFile};
 pub const APP_ROLE: &str = "app";
 /// SQL that lets the objects of former superusers reach what they did.
 pub const FORMER_SUPERUSERS: &str = include_str!("sql/former_superusers.sql");
+/// The superuser of a new tenant.
 pub const ADMIN_ROLE: &str = "admin";
+/// The superuser of an imported tenant, whose source may have an `admin` of its own.
+pub const IMPORTED_ADMIN_ROLE: &str = "silt_admin";
 pub const APP_DATABASE: &str = "app";
 
 /// The keys and values of a data directory, in key order. Reading it blocks.

@@ -1,4 +1,5 @@
 //! Refuses a role whose `VALID UNTIL` has passed, and a superuser that a branch's password may not open.
+//! It also finds the superuser as which operators and the host log in.
 //!
 //! Postgres looks at that date only when it checks a password, which here is the gateway's job. The
 //! backend is about to read the role's row anyway, so checking it there costs a login nothing.
@@ -8,13 +9,13 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use silt_preload_protocol::FIRST_SUPERUSER;
+
 use super::COMPUTE;
 use crate::postgres::login_triggers;
 use crate::postgres::logins::{self, AuthenticationHook, Port};
 use crate::postgres::parameters::{self, SetBy};
 
-/// The role of operators and of the host itself. Nobody else could change its date back.
-const ADMIN_ROLE: &CStr = c"admin";
 const APP_ROLE: &CStr = c"app";
 
 static NEXT_HOOK: OnceLock<Option<AuthenticationHook>> = OnceLock::new();
@@ -26,8 +27,14 @@ pub unsafe fn check_expiry() {
 }
 
 unsafe extern "C" fn on_login(port: *const Port, status: c_int) {
+    let is_operator = COMPUTE.get().is_some_and(|compute| compute.sessions.is_operators())
+        && unsafe { logins::user_name(port) }.to_bytes() == FIRST_SUPERUSER.as_bytes();
+    if is_operator {
+        unsafe { logins::replace_user_name(port, operators_role()) };
+    }
     let role = unsafe { logins::user_name(port) };
-    if role != ADMIN_ROLE && unsafe { logins::has_expired(role) } {
+    // Nobody else could change the date of an operator's role back.
+    if !is_operator && unsafe { logins::has_expired(role) } {
         unsafe { logins::refuse_as_expired(role) };
     }
     if COMPUTE.get().is_some_and(|compute| compute.sessions.refuses_superuser()) {
@@ -38,12 +45,19 @@ unsafe extern "C" fn on_login(port: *const Port, status: c_int) {
     }
     unsafe { login_triggers::skip_if_none_fires() };
     // The host has just asked about this role, in a session that counts among the reserved ones.
-    if ![APP_ROLE, ADMIN_ROLE].contains(&role) && !IS_RESERVE_LOWERED.swap(true, Relaxed) {
+    if !is_operator && role != APP_ROLE && !IS_RESERVE_LOWERED.swap(true, Relaxed) {
         logins::change_reserved_connections(-1);
     }
     if let Some(Some(next)) = NEXT_HOOK.get() {
         unsafe { next(port, status) };
     }
+}
+
+/// If a source had a superuser `admin`, an import of 0.3 or before made that one the operators' role,
+/// and renamed the bootstrap superuser, which may be unable to log in.
+unsafe fn operators_role<'a>() -> &'a CStr {
+    let first = unsafe { logins::name_of_first_superuser() };
+    if first == c"first_admin" { c"admin" } else { first }
 }
 
 /// For a backend that reads a request, and so has been admitted.

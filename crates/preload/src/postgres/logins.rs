@@ -14,14 +14,45 @@ pub type Port = c_void;
 /// # Safety
 /// `port` is the one that Postgres has given the authentication hook.
 pub unsafe fn user_name<'a>(port: *const Port) -> &'a CStr {
+    // SAFETY: the field is a string, which lasts as long as the backend.
+    unsafe { CStr::from_ptr(user_name_field(port)) }
+}
+
+/// Has the login go on as `role`. Postgres has copied the field's pointer already, so this changes
+/// the bytes behind it.
+///
+/// # Safety
+/// As for [`user_name`], no result of which may be in use.
+pub unsafe fn replace_user_name(port: *const Port, role: &CStr) {
+    let bytes = role.count_bytes();
+    // SAFETY: the field's string is the backend's own, and is long enough.
+    unsafe {
+        assert!(bytes <= user_name(port).count_bytes());
+        user_name_field(port).copy_from(role.as_ptr(), bytes + 1);
+    }
+}
+
+/// # Safety
+/// As for [`has_expired`]. The name is freed with that transaction's memory.
+pub unsafe fn name_of_first_superuser<'a>() -> &'a CStr {
+    const BOOTSTRAP_SUPERUSERID: u32 = 10;
+    // SAFETY: this is its type in `miscadmin.h`. An error during a login exits the process.
+    unsafe {
+        CStr::from_ptr(call!(
+            c"GetUserNameFromId"(BOOTSTRAP_SUPERUSERID => u32, false => bool) -> *const c_char
+        ))
+    }
+}
+
+unsafe fn user_name_field(port: *const Port) -> *mut c_char {
     let offset = match major() {
         15 | 16 => 336,
         17 => 328,
         18 => 392,
         other => unreachable!("no host starts Postgres {other}"),
     };
-    // SAFETY: that is where each version has the field, which lasts as long as the backend.
-    unsafe { CStr::from_ptr(port.byte_add(offset).cast::<*const c_char>().read()) }
+    // SAFETY: that is where each version has the field.
+    unsafe { port.byte_add(offset).cast::<*mut c_char>().read() }
 }
 
 pub type AuthenticationHook = unsafe extern "C" fn(*const Port, c_int);

@@ -145,6 +145,11 @@ impl Sessions {
         session.channel.take()
     }
 
+    /// Whether the session is an operator's or the host's.
+    pub fn is_operators(&self) -> bool {
+        lock(&self.current).as_ref().is_some_and(|session| !session.is_tenants)
+    }
+
     pub fn refuses_superuser(&self) -> bool {
         lock(&self.current).as_ref().is_some_and(|session| session.refuses_superuser)
     }

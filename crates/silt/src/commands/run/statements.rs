@@ -24,7 +24,7 @@ const SCRIPT: [&str; 5] = [
      from pg_extension as silt_report where extname = 'pg_stat_statements'; end $$",
     "select coalesce(json_agg(it), '[]') from (\
      select total_exec_time as total_milliseconds, calls, left(query, 200) as text \
-     from pg_stat_statements where query is not null and userid <> 'admin'::regrole \
+     from pg_stat_statements where query is not null and userid <> 10 \
      and strpos(query, 'as silt_report') = 0 order by 1 desc limit 5) it",
     "rollback",
 ];
