@@ -19,3 +19,5 @@ and the view then answers "permission denied".
 **A fault of this fix.** A model's outside test of it found that sanitizing also counted `app`'s members and `NOINHERIT`. A superuser's view then failed, and a demoted `app`
 joined no owner. Only an import counts them now. The first of these tests shows that for members; [the rest is open](sanitizing-changed-row-security.md).
 The manual's `GRANT owner TO app` did nothing by itself for an `app` with `NOINHERIT`, so it now adds `SET ROLE`.
+
+**Since then** [superusers are demoted in place](../demoting-in-place.md), which replaced these rules: sanitizing has `app` join nobody. The tests are in `end_to_end/copies/roles.rs`.

@@ -16,3 +16,5 @@ No catalog says what an ordinary `admin`'s `SECURITY DEFINER` function reads. So
 A member inherits whatever a grant gives. Only an attribute would reach the role alone, and that [takes a superuser](copy-changed-row-security.md).
 
 **Tests.** `a_materialized_view_of_a_member_of_app_has_all_its_rows_or_stops_the_copy`, `what_would_escape_row_security_through_admin_or_a_superuser_stops_the_copy`.
+
+**Since then** [superusers are demoted in place](../demoting-in-place.md), which replaced the policy and these refusals. A superuser's member still inherits its grants. The tests are in `end_to_end/copies/roles.rs`.

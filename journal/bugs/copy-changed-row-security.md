@@ -18,3 +18,5 @@ From 16 on, no ordinary role can make another a member of `app`.
 **Cost.** Such a copy has grants and policies that its source lacks. A restricted `app` can no longer migrate other roles' tables, as in the source.
 
 **Tests.** `row_security_shows_app_and_the_views_of_a_superuser_what_it_did`, `an_app_that_would_escape_row_security_as_the_heir_of_admin_stops_the_copy`.
+
+**Since then** [superusers are demoted in place](../demoting-in-place.md), which replaced the policy with `BYPASSRLS`, so neither case is left. The tests are in `end_to_end/copies/roles.rs`.

@@ -11,3 +11,5 @@
 **Cost.** `app` has more privileges than in the source, which the import says; if that would free it from row security, the copy is refused. Other members of `admin` still lose that membership, which is named.
 
 **Test.** `app_keeps_what_it_had_through_admin`.
+
+**Since then** [superusers are demoted in place](../demoting-in-place.md), which replaced this fix: `admin` is copied like any other role. The tests are in `end_to_end/copies/roles.rs`.

@@ -11,3 +11,5 @@
 **Cost.** It has more privileges than in the source. Forced row security still applies to it.
 
 **Test.** `an_app_with_bypassrls_still_sees_every_row`.
+
+**Since then** [superusers are demoted in place](../demoting-in-place.md), which replaced this fix: `app` keeps `BYPASSRLS`, and gains no membership. The tests are in `end_to_end/copies/roles.rs`.

@@ -25,3 +25,5 @@ An heir now gets `CREATE` and `TEMPORARY` on its database, as `a_second_superuse
 Another such test got `app` for the name through the keyword `user`, `REFRESH MATERIALIZED VIEW` and an executed `CREATE TABLE … AS`. A wrong answer is worse than an error.
 
 So an unrelated default still makes an heir. That cannot alter `app`'s tables, nor manage the source's roles from 16 on: it would have to join `app` or `silt_role_admin`, which are its members.
+
+**Since then** [superusers are demoted in place](../demoting-in-place.md), which replaced the namesakes: every superuser keeps its name, `admin` too, and also in sanitizing. The tests are in `end_to_end/copies/roles.rs`.

@@ -23,3 +23,5 @@ and default privileges on what `app` makes. A first superuser called `app` lost 
 
 A model's review found that the library's refusal also hit `app`'s own tables under `--fork-superuser`. It no longer applies where `app` is a superuser:
 `bypassrls_opens_the_tables_of_an_app_that_is_a_superuser`.
+
+**Since then** [superusers are demoted in place](../demoting-in-place.md), which replaced `silt_definer`, and moves the policies to the heir. The tests are in `end_to_end/copies/roles.rs`.

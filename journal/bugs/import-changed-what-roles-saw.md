@@ -12,3 +12,5 @@
 Nor can the text follow it: in `owner = current_user` the name is in the rows, and no catalog tells that `'admin'` from a user's rank. So no fix was built.
 
 **Tests.** `an_ordinary_admin_keeps_its_members_and_its_row_security`, `a_second_superusers_view_has_all_rows_of_a_member_of_app`, `app_can_revoke_a_membership_that_a_superuser_granted`.
+
+**Since then** [superusers are demoted in place](../demoting-in-place.md), which replaced this fix: an ordinary `admin` keeps its name, so nothing is left open. The tests are in `end_to_end/copies/roles.rs`.

@@ -1,6 +1,6 @@
 # Sanitizing changes what row security shows
 
-**Open.** Found by a model's outside test of the operator's tools.
+**Found by** a model's outside test of the operator's tools.
 
 | It shows as | Cause | In 0.2 |
 |---|---|---|
@@ -8,8 +8,9 @@
 | They fail if `app` has `NOINHERIT`, on Postgres 15 | `app` joins the owners, but inherits nothing | Yes |
 | A member of `app` passes row security, if a superuser had any view | `app` joins every owner for that view's sake | Yes |
 
-**A fix to try.** Count `app`'s members and `NOINHERIT` again, and give those objects to `silt_definer`, as an import does. That role's
-grants and memberships, which only an import makes, would have to survive a killed run, and to be no change in the next. It was not tried.
-Counting them without that role was tried, and broke superusers' views.
+**Fix.** Those objects stay with their owner's name, which is now [an ordinary role with `BYPASSRLS`](../demoting-in-place.md). `app` joins nobody.
+A label marks each demoted role until it has its grants, so that a killed run can be repeated.
 
-On Postgres 15 an `app` with `SUPERUSER` and `NOINHERIT` also cannot read another owner's table once it is demoted. The cause is not known.
+**Cost.** A table that an operator made is no longer `app`'s after a run, and the superuser is then called `silt_admin`.
+
+**Tests.** `sanitizing_changes_no_roles_rows`, `a_run_that_fails_leaves_no_ordinary_role_with_a_superusers_functions`.

@@ -18,3 +18,5 @@
 Within such a function `admin`'s view still passes, since a policy cannot tell whose view is read. An earlier copy needs a refresh.
 
 **Test.** `a_superusers_exemption_reaches_its_functions_and_no_view_of_an_ordinary_admin`.
+
+**Since then** [superusers are demoted in place](../demoting-in-place.md), which replaced the policy with `BYPASSRLS`, which mends every case here. The tests are in `end_to_end/copies/roles.rs`.

@@ -19,27 +19,6 @@ pub enum Kind {
     MaterializedView,
 }
 
-#[derive(Deserialize)]
-pub struct Roles {
-    /// One that is no superuser.
-    pub has_app: bool,
-    /// Those that a branch does not have already.
-    pub made: Vec<String>,
-    /// Unquoted.
-    pub superusers: Vec<String>,
-    /// From row security. Unquoted.
-    pub exempt: Vec<String>,
-}
-
-impl Roles {
-    pub const QUERY: &str = "SELECT
-        EXISTS (SELECT FROM pg_roles WHERE rolname = 'app' AND NOT rolsuper) AS has_app,
-        ARRAY(SELECT quote_ident(rolname) FROM pg_roles
-            WHERE rolname !~ '^pg_' AND rolname NOT IN ('app', 'admin', 'silt_role_admin')) AS made,
-        ARRAY(SELECT rolname FROM pg_roles WHERE rolsuper AND rolname !~ '^pg_') AS superusers,
-        ARRAY(SELECT rolname FROM pg_roles WHERE rolsuper OR rolbypassrls) AS exempt";
-}
-
 #[derive(Clone, Deserialize)]
 pub struct Relation {
     pub oid: u32,

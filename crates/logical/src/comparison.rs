@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use serde::Deserialize;
 use silt_base::Result;
-use silt_postgres::image::{ADMIN_ROLE, APP_ROLE};
 
 use crate::connection::Session;
 use crate::plan::{Omission, Plan};
@@ -166,15 +165,12 @@ impl Differences {
         is_of_extension: bool,
         superusers: &[String],
     ) {
-        let is_of_admin = original.owner() == Some(ADMIN_ROLE);
         let matters = |fact: &&Fact| match (fact.aspect, fact.role.as_deref()) {
-            (Aspect::Owner, _) => !is_of_extension && !is_of_admin,
-            // A superuser needs no grant, and its stand-in gets some.
+            (Aspect::Owner, _) => !is_of_extension,
+            // A superuser needs no grant, and gets some when it is demoted.
             (Aspect::Privilege, Some(role)) => {
                 let is_owner = [original, copy].iter().any(|it| it.owner() == Some(role));
-                !(role == ADMIN_ROLE
-                    || superusers.iter().any(|it| it == role)
-                    || is_of_admin && role == APP_ROLE
+                !(superusers.iter().any(|it| it == role)
                     || is_owner && original.owner() != copy.owner())
             }
             (Aspect::Call | Aspect::Order, _) => !is_of_extension,

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use postgres_protocol::escape::escape_identifier;
 use serde::Deserialize;
-use silt_postgres::image::{ADMIN_ROLE, APP_ROLE};
+use silt_postgres::image::APP_ROLE;
 
 use crate::archive::{Entry, Section};
 use crate::step::{Phase, Step};
@@ -133,8 +133,6 @@ pub fn schema_steps(mut entries: Vec<Entry>, late: &[LateIndex]) -> Vec<Step> {
             },
             // Its script may set a path for the whole session.
             "EXTENSION" => format!("{}SET search_path = ''", entry.create),
-            "DEFAULT ACL" => (entry.create)
-                .replace(&format!("FOR ROLE {ADMIN_ROLE} "), &format!("FOR ROLE {APP_ROLE} ")),
             _ => entry.create.clone(),
         };
         let is_late_index = entry.kind == "INDEX" && late.contains_key(&entry.oid);
@@ -161,7 +159,7 @@ fn open_schema(name: &str) -> (Step, Step) {
 /// Has each grantor make its own grants. For `app`, which is a member of every role, Postgres would
 /// name any role that has the grant option. `pg_dump`'s way to change roles takes a superuser.
 fn grants(entry: &Entry) -> String {
-    let owner = if ["", ADMIN_ROLE].contains(&&*entry.owner) { APP_ROLE } else { &entry.owner };
+    let owner = if entry.owner.is_empty() { APP_ROLE } else { &entry.owner };
     let as_owner = format!("SET LOCAL ROLE {};\n", escape_identifier(owner));
     let lines = entry.create.split_inclusive('\n').map(|line| {
         match line.strip_prefix("SET SESSION AUTHORIZATION") {
@@ -173,13 +171,12 @@ fn grants(entry: &Entry) -> String {
     as_owner.clone() + &String::from_iter(lines)
 }
 
-/// Gives the entry's object to its owner. What the source's `admin` owns stays with `app`, since
-/// that name is a superuser's here.
+/// Gives the entry's object to its owner.
 fn handover(entry: &Entry) -> Option<String> {
     let object = match &*entry.kind {
         // `app` has made all else itself.
         "SCHEMA" if entry.name == "public" && entry.owner == APP_ROLE => "SCHEMA public",
-        _ if ["", APP_ROLE, ADMIN_ROLE].contains(&&*entry.owner) => return None,
+        _ if ["", APP_ROLE].contains(&&*entry.owner) => return None,
         "SCHEMA" => &format!("SCHEMA {}", escape_identifier(&entry.name)),
         kind if OWNED.contains(&kind) => {
             entry.drop.strip_prefix("DROP ")?.strip_suffix(";\n")?.trim_end_matches(" CASCADE")

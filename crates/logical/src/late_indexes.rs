@@ -5,7 +5,6 @@
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use silt_base::{Context, Result};
-use silt_postgres::image::{ADMIN_ROLE, APP_ROLE};
 use tokio_postgres::error::SqlState;
 
 use crate::connection::Session;
@@ -40,8 +39,7 @@ impl Plan {
     async fn build_concurrently(&self, session: &Session, index: &Step) -> Result<()> {
         let entry = index.entry.as_ref().expect("an index comes from the dump");
         let (before, after) = index.sql.split_once(&entry.create).expect("its step makes it");
-        let owner =
-            escape_identifier(if entry.owner == ADMIN_ROLE { APP_ROLE } else { &entry.owner });
+        let owner = escape_identifier(&entry.owner);
         let lend =
             format!("CREATE ROLE {LENDER} IN ROLE pg_read_all_data; GRANT {LENDER} TO {owner};");
         session.run(&[&lend, before, &self.snapshot.environment.keep()].concat()).await?;

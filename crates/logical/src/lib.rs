@@ -19,6 +19,7 @@ mod plan;
 mod reader;
 mod rehearsal;
 mod relay;
+mod roles;
 mod rows;
 mod snapshot;
 mod step;

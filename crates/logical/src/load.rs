@@ -107,6 +107,7 @@ impl Plan {
             return Err(Error::invalid(why));
         }
         target.run_as_admin(&self.vouched).await?;
+        target.free_name_of_superuser().await?;
         // The source's settings may keep later sessions from writing.
         self.record_exposure(&target.app).await?;
         let connect = async |_| {
@@ -232,16 +233,22 @@ impl Plan {
         }
         workers.side_by_side(self.steps_of(Phase::ForeignKeys)).await?;
         in_order(session, self.masking.iter().flat_map(|it| &it.sequence_steps)).await?;
-        let is_next = |step: &&Step| (Phase::AfterKeys..Phase::Views).contains(&step.phase);
+        let is_next = |step: &&Step| (Phase::AfterKeys..Phase::Settings).contains(&step.phase);
         in_order(session, self.steps.iter().filter(is_next)).await?;
-        refresh(session, self.steps_of(Phase::Views)).await?;
         let enter = &self.snapshot.environment.for_loading();
-        let roots = relations.iter().filter(|it| it.kind != Kind::Sequence && it.root == it.oid);
-        let analyze = async |it: &Relation| {
-            workers.run(&it.name, &format!("{enter}{}", late_indexes::analyze(&it.name))).await
-        };
-        all(roots.map(analyze)).await?;
-        in_order(session, self.steps.iter().filter(|it| it.phase >= Phase::Settings)).await?;
+        let analysis = |it: &Relation| format!("{enter}{}", late_indexes::analyze(&it.name));
+        let tables = relations.iter().filter(|it| it.is_table() && it.root == it.oid);
+        all(tables.map(async |it| workers.run(&it.name, &analysis(it)).await)).await?;
+        in_order(session, self.steps_of(Phase::Settings)).await?;
+
+        // From here on only `session` can act as every owner.
+        let loader = self.snapshot.roles.demote(target, session).await?;
+        in_order(session, self.steps_of(Phase::Grants)).await?;
+        refresh(session, self.steps_of(Phase::Views)).await?;
+        for view in relations.iter().filter(|it| it.kind == Kind::MaterializedView) {
+            session.run(&analysis(view)).await.context(printable(&view.name))?;
+        }
+        target.finish_roles(session, loader).await?;
         session.run(SAVE).await
     }
 }

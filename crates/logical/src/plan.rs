@@ -6,7 +6,7 @@ use std::fmt;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use serde::{Deserialize, Serialize};
 use silt_base::{PostgresVersion, Result};
-use silt_postgres::image::{ADMIN_ROLE, APP_ROLE, FORMER_SUPERUSERS};
+use silt_postgres::image::APP_ROLE;
 
 use crate::archive::Entry;
 use crate::comparison::{ObjectId, Objects};
@@ -77,10 +77,6 @@ struct Particulars {
 struct Refresh {
     oid: u32,
     name: String,
-    owner: String,
-    /// Forced row security passes over its owner in the source, but not over `app` in the copy.
-    loses_exemption: bool,
-    is_of_member_of_app: bool,
     unfilled: Option<String>,
 }
 
@@ -120,15 +116,6 @@ impl Plan {
         plan.steps = plan.read_steps().await?;
         let entries = plan.steps.iter().filter_map(|it| it.entry.as_ref());
         plan.omissions.extend(storage_omissions(entries));
-        let joins_all = plan.steps_of(Phase::MembershipsOfApp).is_empty();
-        let freed = include_str!("sql/freed.sql").replace(":app_joins_all", &joins_all.to_string());
-        plan.omissions.extend(plan.snapshot.session.rows::<Omission>(&freed).await?);
-        let roles = &plan.snapshot.roles;
-        if roles.has_app && !roles.made.is_empty() && joins_all {
-            let why = "it takes over from admin, has BYPASSRLS, or has no part in this database, \
-                so it joins every role";
-            plan.omissions.push(Omission::new("the limits of role app", why));
-        }
         Ok(plan)
     }
 
@@ -165,7 +152,7 @@ impl Plan {
         }
         steps.extend(self.refreshes(views, &steps));
         steps.extend(inherited.into_iter().chain(environment.steps()).chain(settings));
-        steps.extend(self.objects.memberships(&self.strays).chain([self.exemptions()]));
+        steps.extend(self.objects.memberships(&self.strays).chain([self.snapshot.roles.grants()]));
         steps.sort_by_key(|step| step.phase);
         Ok(steps)
     }
@@ -215,65 +202,19 @@ impl Plan {
     fn refreshes(&self, views: Vec<Refresh>, steps: &[Step]) -> Vec<Step> {
         let made = steps.iter().filter_map(|it| Some(it.entry_of_kind("MATERIALIZED VIEW")?.oid));
         let (made, enter) = (BTreeSet::from_iter(made), self.snapshot.environment.for_queries());
-        let leave = steps.iter().find(|it| it.phase == Phase::MembershipsOfApp);
-        let leave = leave.map(|it| it.sql.trim_end_matches(';'));
-        // From 16 on, `app` cannot give itself members.
-        let joins =
-            steps.iter().filter(|it| it.phase == Phase::MembersOfApp && self.version.major() < 16);
-        let joins = String::from_iter(joins.map(|it| format!("{};", it.sql)));
-        let roles = self.snapshot.roles.made.join(", ");
-        let rejoin = match self.version.major() {
-            ..16 => format!("GRANT {roles} TO {APP_ROLE}; ALTER ROLE {APP_ROLE} INHERIT"),
-            _ => format!("GRANT {roles} TO {APP_ROLE} WITH INHERIT true, SET true"),
+        let refresh = |Refresh { name, unfilled, .. }| {
+            let mut sql = format!("{enter}REFRESH MATERIALIZED VIEW {name}");
+            if let Some(other) = unfilled {
+                let why =
+                    escape_literal(&format!("it reads {other}, which has not been populated"));
+                sql = format!("DO {}", escape_literal(&format!("BEGIN RAISE '%', {why}; END")));
+            }
+            Step {
+                is_essential: true,
+                ..Step::new(Phase::Views, format!("the rows of {name}"), sql)
+            }
         };
-        let refresh =
-            |Refresh { name, owner, loses_exemption, is_of_member_of_app, unfilled, .. }| {
-                let may_be_thinned = loses_exemption || is_of_member_of_app && joins.is_empty();
-                let all_rows = if may_be_thinned { "SET LOCAL row_security = off;" } else { "" };
-                let mut sql = format!("{enter}{all_rows}REFRESH MATERIALIZED VIEW {name}");
-                if let Some(other) = unfilled {
-                    let why =
-                        escape_literal(&format!("it reads {other}, which has not been populated"));
-                    sql = format!("DO {}", escape_literal(&format!("BEGIN RAISE '%', {why}; END")));
-                }
-                // Row security must find `app` with the memberships that it has in the source.
-                if let Some(leave) = leave.filter(|_| owner == APP_ROLE) {
-                    sql = format!("{leave}; {sql}; {rejoin}");
-                } else if let Some(leave) = leave.filter(|_| is_of_member_of_app && !may_be_thinned)
-                {
-                    // Likewise its members. `app` can become one only before it has left that role.
-                    let swap = escape_literal(&format!("BEGIN {leave}; {joins} END"));
-                    sql = format!(
-                    "CREATE PROCEDURE pg_temp.swap() SECURITY DEFINER LANGUAGE plpgsql AS {swap};
-                    GRANT ALL ON PROCEDURE pg_temp.swap TO PUBLIC;
-                    SET LOCAL ROLE {}; CALL pg_temp.swap(); {sql}; SET LOCAL ROLE NONE;
-                    REVOKE {APP_ROLE} FROM {roles}; {rejoin};
-                    DROP PROCEDURE pg_temp.swap",
-                    escape_identifier(&owner)
-                );
-                }
-                Step {
-                    is_essential: true,
-                    ..Step::new(Phase::Views, format!("the rows of {name}"), sql)
-                }
-            };
         views.into_iter().filter(|it| made.contains(&it.oid)).map(refresh).collect()
-    }
-
-    fn exemptions(&self) -> Step {
-        let list = |setting: &str, roles: &[String]| {
-            let others = roles.iter().filter(|it| ![APP_ROLE, ADMIN_ROLE].contains(&&***it));
-            let roles = Vec::from_iter(others.map(|it| escape_literal(it))).join(", ");
-            format!("SELECT set_config('silt.{setting}', ARRAY[{roles}]::name[]::text, true);")
-        };
-        let sql = [
-            &list("former_superusers", &self.snapshot.roles.superusers),
-            &list("exempt_roles", &self.snapshot.roles.exempt),
-            FORMER_SUPERUSERS,
-            include_str!("sql/exemptions.sql"),
-        ];
-        let what = "the access of superusers' views and functions".into();
-        Step { is_essential: true, ..Step::new(Phase::Exemptions, what, sql.concat()) }
     }
 
     /// Has a superuser create those of the source's extensions that an operator has named. Of the

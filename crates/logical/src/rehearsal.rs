@@ -24,8 +24,10 @@ const RELATIONS: [&str; 3] = ["TABLE", "SEQUENCE", "MATERIALIZED VIEW"];
 /// An empty branch.
 pub struct Target {
     pub app: Server,
-    /// Used only for [`Plan::vouch_for`].
+    /// Used only for [`Plan::vouch_for`], and to change roles.
     pub admin: Server,
+    /// The name that the branch's superuser ends with.
+    pub superuser: &'static str,
 }
 
 impl Target {
@@ -47,10 +49,14 @@ impl Plan {
     pub async fn rehearse(&mut self, target: &Target) -> Result<bool> {
         self.omissions.extend(self.database.create_nearest(&target.app).await?);
         target.run_as_admin(&self.vouched).await?;
+        target.free_name_of_superuser().await?;
         // The source's functions may change how their session spells names.
         let (session, observer) = &tokio::try_join!(target.session(), target.session())?;
-        let attempts = stream::iter(&self.steps).map(|step| self.attempt(session, step));
-        let refusals: Vec<_> = attempts.buffered(PIPELINE).try_collect().await?;
+        let (early, late) =
+            self.steps.split_at(self.steps.partition_point(|it| it.phase < Phase::Grants));
+        let mut refusals = self.attempt_all(session, early).await?;
+        self.snapshot.roles.demote(target, session).await?;
+        refusals.extend(self.attempt_all(session, late).await?);
 
         let refused = self.steps.iter().zip(&refusals).filter(|(_, refusal)| refusal.is_some());
         let refused = refused.filter_map(|(step, _)| Some(step.entry.as_ref()?.oid)).collect();
@@ -85,7 +91,13 @@ impl Plan {
             }
         }
         self.omissions.extend(found.omissions);
+        self.omissions.extend(self.snapshot.roles.omissions(target));
         Ok(true)
+    }
+
+    async fn attempt_all(&self, session: &Session, steps: &[Step]) -> Result<Vec<Option<String>>> {
+        let attempts = stream::iter(steps).map(|step| self.attempt(session, step));
+        attempts.buffered(PIPELINE).try_collect().await
     }
 
     /// Returns why `step` is left out, if it is.

@@ -9,12 +9,13 @@ use silt_postgres::Binaries;
 use tokio::process::Command;
 
 use crate::archive::{self, Entry};
-use crate::catalog::{Kind, Relation, Roles};
+use crate::catalog::{Kind, Relation};
 use crate::comparison::ObjectId;
 use crate::connection::Server;
 use crate::database::Database;
 use crate::environment::Environment;
 use crate::reader::{LOCK_TIMEOUT_MS, Reader};
+use crate::roles::Roles;
 use crate::{printable, relay};
 
 const ATTEMPTS: usize = 5;
@@ -51,7 +52,7 @@ impl Snapshot {
         let relations = lock_tables(&mut session).await?;
         let (members, relations) = relations.into_iter().partition(|it| it.is_member);
         let environment = Environment::of(&session).await?;
-        let roles = session.row(Roles::QUERY).await?;
+        let roles = Roles::of(&session).await?;
         let Exported { name } = session.row("SELECT pg_export_snapshot() AS name").await?;
         Ok(Self { server, session, name, database, environment, roles, relations, members })
     }

@@ -41,15 +41,13 @@ pub enum Phase {
     Privileges,
     /// Until now every role could use every schema.
     SchemaPrivileges,
-    /// What stands in for the rights of superusers.
-    Exemptions,
+    /// They would apply to any session that the load opened later.
+    Settings,
+    /// What stands in for the rights of superusers. From here on, the roles have their final
+    /// attributes and memberships.
+    Grants,
     /// Materialized views are computed anew, with their owners' privileges.
     Views,
-    /// They would apply to the load's own sessions.
-    Settings,
-    /// `app` leaves the roles that it has joined only for the load.
-    MembershipsOfApp,
-    MembersOfApp,
 }
 
 /// Statements that succeed or fail together.

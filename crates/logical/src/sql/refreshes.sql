@@ -9,16 +9,10 @@ reached (view, read) AS (
     SELECT oid, oid FROM pg_class WHERE relkind = 'm' AND relispopulated
     UNION SELECT view, edges.read FROM reached JOIN edges ON reader = reached.read
 )
-SELECT c.oid::int8, format('%I.%I', nspname, c.relname) AS name, pg_get_userbyid(c.relowner) AS owner,
-    c.relowner IN (SELECT oid FROM pg_roles WHERE rolname IN ('app', 'admin') AND (rolsuper OR rolbypassrls))
-        AND EXISTS (SELECT FROM pg_class WHERE relrowsecurity AND relforcerowsecurity) AS loses_exemption,
-    c.relowner IN (
-        SELECT r.oid FROM pg_roles r, pg_roles app
-        WHERE app.rolname = 'app' AND r.oid <> app.oid AND NOT (r.rolsuper OR r.rolbypassrls)
-            AND pg_has_role(r.oid, app.oid, 'usage')) AS is_of_member_of_app,
+SELECT c.oid::int8, format('%I.%I', nspname, c.relname) AS name,
     min(other.oid::regclass::text) FILTER (WHERE NOT other.relispopulated) AS unfilled
 FROM reached
 JOIN pg_class c ON c.oid = view
 JOIN pg_namespace n ON n.oid = c.relnamespace
 JOIN pg_class other ON other.oid = read AND other.relkind = 'm'
-GROUP BY 1, 2, 3, 4, 5 ORDER BY 1
+GROUP BY 1, 2 ORDER BY 1

@@ -1,7 +1,6 @@
 //! Makes a copy of someone's own Postgres fit to be a tenant.
 //!
-//! It is recovered and checked, and gets Silt's roles. The `app` role must be able to migrate the
-//! data without being a superuser, so what superusers own passes to ordinary roles that it has.
+//! It is recovered and checked, and gets Silt's roles. Its superusers become ordinary roles.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -10,18 +9,15 @@ use std::os::unix::fs::PermissionsExt;
 use silt_base::{Context, Error, Lsn, Result};
 
 use super::contents::{Contents, path_of};
-use super::sanitizer::{self, Change, Origin, REFUSE_INIT_FORKS, SuperuserAccess};
+use super::roles::{ADMIN_IS_TAKEN, ADMIN_ROLE, APP_IS_USED};
+use super::sanitizer::{self, REFUSE_INIT_FORKS, Subject, SuperuserAccess};
 use super::staging::{RECOVERY_SIGNAL, ROLES, STANDBY_SIGNAL, StagingDirectory, TEMPLATE_DATABASE};
 use super::{APP_DATABASE, Sanitizer, checksums};
 use crate::RelationFile;
 use crate::directory::control::ControlFile;
 use crate::directory::path::PREPARED;
 
-const ADOPT_CLUSTER: &str = include_str!("sql/adopt_cluster.sql");
-const RENAME_ADMIN: &str = include_str!("sql/rename_admin.sql");
-const NAMED_DEFINERS: &str = include_str!("sql/named_definers.sql");
-const ADD_NAMESAKES: &str = include_str!("sql/add_namesakes.sql");
-const ADOPT_MEMBERSHIPS: &str = include_str!("sql/adopt_memberships.sql");
+const SKIP_BUILT_IN_OIDS: &str = include_str!("sql/skip_built_in_oids.sql");
 const TRY_COLLATIONS: &str = include_str!("sql/try_collations.sql");
 const ADVANCE_SEQUENCES: &str = include_str!("sql/advance_sequences.sql");
 
@@ -31,14 +27,11 @@ const MAINTENANCE_DATABASE: &str = "postgres";
 const LEFT_BEHIND: [&str; 4] =
     [STANDBY_SIGNAL, RECOVERY_SIGNAL, "tablespace_map", "postmaster.pid"];
 
-/// Postgres gives its first role the OID 10, and what users make OIDs from 16384 on.
-const FIRST_SUPERUSER: &str = "SELECT rolname FROM pg_authid WHERE oid = 10";
-const APP: &str = "SELECT rolsuper FROM pg_authid WHERE rolname = 'app'";
+/// Postgres gives its first role the OID 10.
+const LATER_ADMIN: &str = "SELECT rolname FROM pg_authid WHERE rolname = 'admin' AND oid <> 10";
+const APP: &str = "SELECT rolname FROM pg_authid WHERE rolname = 'app'";
 /// A connection limit of -2 marks a database that is half dropped.
 const DATABASES: &str = "SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
-const DATABASES_OF_SUPERUSERS: &str = "SELECT DISTINCT datname FROM pg_shdepend
-    JOIN pg_database d ON d.oid = dbid JOIN pg_authid r ON r.oid = refobjid
-    WHERE rolsuper AND classid = 'pg_proc'::regclass AND datconnlimit <> -2";
 const TABLE_COUNT: &str = "SELECT count(*) FROM pg_class WHERE oid >= 16384 AND relkind = 'r'";
 const MISSING_FILES: &str = "SELECT pg_relation_filepath(oid) FROM pg_class
     WHERE relpersistence = 'p' AND pg_relation_filepath(oid) IS NOT NULL
@@ -67,22 +60,19 @@ pub fn adopt(
     }
     let mut removed = sanitizer.clear_catalogs(staging)?;
 
-    let renamed = staging.rows(TEMPLATE_DATABASE.as_bytes(), RENAME_ADMIN, "TABLE renamed")?;
-    removed.extend(renamed.iter().map(|name| Change {
-        line: format!(
-            "role admin: it is no superuser, so it is now {}",
-            String::from_utf8_lossy(name)
-        ),
-        is_harmful: false,
-    }));
-    let origin = Origin {
-        namesakes: add_namesakes(staging, &mut removed)?,
-        first_superuser: staging.query(TEMPLATE_DATABASE, FIRST_SUPERUSER)?.concat(),
-        was_app_superuser: staging.query(TEMPLATE_DATABASE, APP)?.pop().map(|it| it == "true"),
-    };
+    if sanitizer.superuser == ADMIN_ROLE
+        && !staging.query(TEMPLATE_DATABASE, LATER_ADMIN)?.is_empty()
+    {
+        return Err(Error::invalid(format_args!("the source has a role admin: {ADMIN_IS_TAKEN}")));
+    }
+    let is_app_free = !is_app_used(staging)?;
+    staging.execute(
+        TEMPLATE_DATABASE,
+        &format!("SET search_path = pg_catalog;\n\n{SKIP_BUILT_IN_OIDS}"),
+    )?;
+    removed.extend(sanitizer.name_heir(staging)?);
     let mut databases = staging.query(TEMPLATE_DATABASE, DATABASES)?;
-    let mut script =
-        ["SET search_path = pg_catalog;\n", ADOPT_CLUSTER, ROLES, ADOPT_MEMBERSHIPS].join("\n");
+    let mut script = ROLES.to_owned();
     if !databases.iter().any(|name| name == MAINTENANCE_DATABASE) {
         script += &format!("\nCREATE DATABASE {MAINTENANCE_DATABASE} TEMPLATE template0;\n");
         databases.push(MAINTENANCE_DATABASE.into());
@@ -94,7 +84,7 @@ pub fn adopt(
         let tables = count_tables(staging, &name).context(format_args!("database {name:?}"))?;
         counted.push(Adopted { name, tables });
     }
-    removed.extend(sanitizer.sanitize(staging, Some(&origin))?);
+    removed.extend(sanitizer.sanitize(staging, Subject::Import { is_app_free })?);
     if control.is_standby {
         for database in staging.rows(TEMPLATE_DATABASE.as_bytes(), "", sanitizer::DATABASES)? {
             staging.run_script(&database, ADVANCE_SEQUENCES)?;
@@ -105,28 +95,16 @@ pub fn adopt(
     Ok((counted, removed.into_iter().map(|change| change.line).chain(orphans).collect()))
 }
 
-/// Returns the OIDs of the ordinary roles that take over the names of later superusers.
-fn add_namesakes(staging: &StagingDirectory, changes: &mut Vec<Change>) -> Result<Vec<String>> {
-    let (first, mut definers) = (TEMPLATE_DATABASE.as_bytes(), Vec::new());
-    for database in staging.rows(first, "", DATABASES_OF_SUPERUSERS)? {
-        definers.extend(staging.rows(&database, "", NAMED_DEFINERS)?);
+fn is_app_used(staging: &StagingDirectory) -> Result<bool> {
+    if staging.query(TEMPLATE_DATABASE, APP)?.is_empty() {
+        return Ok(false);
     }
-    if definers.is_empty() {
-        return Ok(Vec::new());
+    for database in staging.rows(TEMPLATE_DATABASE.as_bytes(), "", sanitizer::DATABASES)? {
+        if !staging.rows(&database, "", APP_IS_USED)?.is_empty() {
+            return Ok(true);
+        }
     }
-    let definers = definers.join(&b',');
-    let definers = String::from_utf8_lossy(&definers);
-    let script = format!("SET silt.definers = '{{{definers}}}';\n\n{ADD_NAMESAKES}");
-    let mut ids = Vec::new();
-    for row in staging.rows(first, &script, "SELECT id || ' ' || id::regrole FROM namesakes")? {
-        let row = String::from_utf8_lossy(&row);
-        let (id, name) = row.split_once(' ').unwrap_or_default();
-        let line =
-            format!("role {name}: it is now ordinary, and the superuser is source_superuser_{id}");
-        changes.push(Change { line, is_harmful: false });
-        ids.push(id.into());
-    }
-    Ok(ids)
+    Ok(false)
 }
 
 /// A base backup can have a stray segment of a table that was dropped meanwhile, or of an index that

@@ -14,6 +14,7 @@ mod pieces;
 mod placeholders;
 mod prepared;
 mod reference;
+pub mod roles;
 mod sanitizer;
 mod source;
 mod staging;
@@ -38,7 +39,10 @@ use self::contents::{Contents, Values};
 pub use self::locale::IcuLocale;
 use self::placeholders::Originals;
 pub use self::prepared::PreparedCopy;
-pub use self::sanitizer::{CLOSE_DATABASES, Change, OPEN_DATABASES, Sanitizer, SuperuserAccess};
+pub use self::roles::{ADMIN_ROLE, APP_ROLE, IMPORTED_ADMIN_ROLE};
+pub use self::sanitizer::{
+    CLOSE_DATABASES, Change, OPEN_DATABASES, Sanitizer, Subject, SuperuserAccess,
+};
 pub use self::source::{Progress, Source};
 use self::staging::StagingDirectory;
 use self::tree::Tree;
@@ -47,14 +51,7 @@ use crate::page::{PAGE_BYTES, Page};
 use crate::state::{Item, Origins};
 use crate::{Fork, PageId, RelationFile};
 
-/// Owns [`APP_DATABASE`], and may create databases and roles.
-pub const APP_ROLE: &str = "app";
-/// SQL that lets the objects of former superusers reach what they did.
-pub const FORMER_SUPERUSERS: &str = include_str!("sql/former_superusers.sql");
-/// The superuser of a new tenant.
-pub const ADMIN_ROLE: &str = "admin";
-/// The superuser of an imported tenant, whose source may have an `admin` of its own.
-pub const IMPORTED_ADMIN_ROLE: &str = "silt_admin";
+/// The database of a new tenant.
 pub const APP_DATABASE: &str = "app";
 
 /// The keys and values of a data directory, in key order. Reading it blocks.

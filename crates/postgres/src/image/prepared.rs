@@ -20,7 +20,7 @@ use super::{
 };
 
 /// Rises with each change to how a copy is checked or prepared, so that no earlier one is resumed.
-const PREPARATION: u32 = 2;
+const PREPARATION: u32 = 3;
 
 /// A private copy of a source, with Silt's roles and without the source's privileges and secrets.
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,10 +41,11 @@ pub struct PreparedCopy {
 
 impl PreparedCopy {
     /// Makes it under `work_directory`, where it stays. The tenant's URLs name `database`, if that
-    /// is given.
+    /// is given, and its bootstrap superuser is called `superuser`.
     pub fn make(
         source: &Source,
         database: Option<&str>,
+        superuser: &'static str,
         work_directory: &Path,
         progress: Progress,
     ) -> Result<(Self, DirectoryImage)> {
@@ -56,7 +57,7 @@ impl PreparedCopy {
             let Copied { landed, applied } = source.copy(&staging, &mut placeholders, progress)?;
             staging.originals = placeholders.originals.clone();
             tablespaces::keep_inside(&staging.data(), postgres)?;
-            let mut sanitizer = Sanitizer::new(work_directory, postgres)?;
+            let mut sanitizer = Sanitizer::new(work_directory, postgres, superuser)?;
             let adopted = adoption::adopt(&staging, applied, &mut sanitizer);
             // That voids a refusal too.
             if !placeholders.were_used()? {

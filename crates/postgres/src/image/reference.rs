@@ -8,7 +8,8 @@ use silt_base::{Error, PostgresVersion, Result};
 use super::SuperuserAccess;
 use super::staging::{StagingDirectory, TEMPLATE_DATABASE};
 
-pub const TRAITS: &str = include_str!("sql/traits.sql");
+pub const TRAITS: &str =
+    concat!(include_str!("sql/roles/superusers.sql"), "\n", include_str!("sql/traits.sql"));
 const FOUNDATIONS: &str = include_str!("sql/foundations.sql");
 
 /// `FirstUnpinnedObjectId`. Lower OIDs are the same in every cluster of a major version.

@@ -8,18 +8,20 @@ use std::path::Path;
 use silt_base::{Context, Error, PostgresVersion, Result};
 
 use super::reference::{Reference, TRAITS};
+use super::roles::{DEMOTE, GRANTS, NAME_SUPERUSER};
 use super::staging::TEMPLATE_DATABASE;
 
 const PARK: &str = include_str!("sql/park.sql");
 const VOUCHED: &str = include_str!("sql/vouched.sql");
 const UNPARK: &str = include_str!("sql/unpark.sql");
-const ADOPT_DATABASE: &str = include_str!("sql/adopt_database.sql");
+const SUPERUSERS: &str = include_str!("sql/roles/superusers.sql");
+const PLAIN_OBJECTS: &str = include_str!("sql/roles/plain_objects.sql");
+const HEIR: &str = include_str!("sql/roles/heir.sql");
+const OWNERS: &str = include_str!("sql/roles/owners.sql");
+const DEFAULT_PRIVILEGES: &str = include_str!("sql/roles/default_privileges.sql");
+const LABEL_DEMOTED: &str = include_str!("sql/roles/label_demoted.sql");
+const ADMIT_APP: &str = include_str!("sql/roles/admit_app.sql");
 const SANITIZE: &str = include_str!("sql/sanitize.sql");
-const GRANT_OWNERS: &str = include_str!("sql/grant_owners.sql");
-const INHERIT_RULES: &str = include_str!("sql/inherit_rules.sql");
-const JOIN_OWNERS: &str = include_str!("sql/join_owners.sql");
-const HEIRS: &str = include_str!("sql/heirs.sql");
-const LIMITS_OF_APP: &str = include_str!("sql/limits_of_app.sql");
 const EXAMINE: &str = include_str!("sql/examine.sql");
 /// This must follow the last statement that gives a catalog a new file.
 pub const REFUSE_INIT_FORKS: &str = include_str!("sql/init_forks.sql");
@@ -79,13 +81,14 @@ pub trait SuperuserAccess {
     }
 }
 
-/// What a source's roles were, before it got Silt's.
-pub struct Origin {
-    pub first_superuser: String,
-    /// The OIDs of the roles that `add_namesakes.sql` has made.
-    pub namesakes: Vec<String>,
-    /// `None` if it had no `app`.
-    pub was_app_superuser: Option<bool>,
+/// What is being sanitized.
+#[derive(Clone, Copy)]
+pub enum Subject {
+    /// A source's files. `is_app_free` if [`super::roles::APP_IS_USED`] has no row in any database.
+    Import { is_app_free: bool },
+    /// A branch. Any harmful change closes its past, so a sound one must need none: its superuser
+    /// keeps its name unless it owns something, and keeps the built-in databases.
+    Branch,
 }
 
 pub struct Change {
@@ -97,21 +100,32 @@ pub struct Change {
 pub struct Sanitizer {
     reference: Reference,
     begin_report: String,
+    /// The name that the bootstrap superuser gets when it gives its own to its heir.
+    pub(super) superuser: &'static str,
 }
 
 impl Sanitizer {
     /// Keeps a small cluster under `work_directory` until it is dropped.
-    pub fn new(work_directory: &Path, version: PostgresVersion) -> Result<Self> {
+    pub fn new(
+        work_directory: &Path,
+        version: PostgresVersion,
+        superuser: &'static str,
+    ) -> Result<Self> {
         Ok(Self {
             reference: Reference::new(work_directory, version)?,
             begin_report: BEGIN_REPORT.into(),
+            superuser,
         })
     }
 
     /// For clusters with a past, which keeps what is removed. See [`Sanitizer::has_removed`].
-    pub fn labelling(work_directory: &Path, version: PostgresVersion) -> Result<Self> {
+    pub fn labelling(
+        work_directory: &Path,
+        version: PostgresVersion,
+        superuser: &'static str,
+    ) -> Result<Self> {
         let begin_report = [BEGIN_REPORT, LABEL_REMOVALS].join("\n");
-        Ok(Self { begin_report, ..Self::new(work_directory, version)? })
+        Ok(Self { begin_report, ..Self::new(work_directory, version, superuser)? })
     }
 
     /// Whether any labelling run, even one that was cut short, has found something harmful since
@@ -141,57 +155,31 @@ impl Sanitizer {
         Ok(changes)
     }
 
-    /// An import gives its `origin`. Without one `app` gets what the first superuser owns, but no
-    /// built-in database: any change closes a tenant's past, so a sound tenant must need none.
+    /// For an import, whose bootstrap superuser may have a name that Silt's roles need.
+    pub(super) fn name_heir(&self, access: &impl SuperuserAccess) -> Result<Vec<Change>> {
+        let settings = self.settings(Subject::Import { is_app_free: false });
+        let script = [&settings, &self.begin_report, SUPERUSERS, "SET silt.needs_heir = on;\n"];
+        self.change_roles(access, &[&script.join("\n"), &*heir_script()].join("\n"))
+    }
+
+    /// Removes the ways to a superuser from every database, and then demotes the later superusers.
+    /// In that order, a run that is cut short gives no ordinary role what such a superuser had.
     pub fn sanitize(
         &mut self,
         access: &impl SuperuserAccess,
-        origin: Option<&Origin>,
+        subject: Subject,
     ) -> Result<Vec<Change>> {
         let list = || access.rows(TEMPLATE_DATABASE.as_bytes(), "", DATABASES);
         let (databases, mut changes) = (list()?, Vec::new());
-        let mut limits = Vec::new();
-        if origin.is_none_or(|it| it.was_app_superuser == Some(false)) {
-            let is_import = origin.is_some();
-            let query = format!("WITH run (is_import) AS (VALUES ({is_import}))\n{LIMITS_OF_APP}");
-            for database in &databases {
-                limits.extend(access.rows(database, "", &query)?);
-            }
-        }
-        let (app, grant_owners) = match origin.and_then(|it| it.was_app_superuser) {
-            _ if !limits.is_empty() => ("limited", ""),
-            Some(true) => ("superuser", GRANT_OWNERS),
-            Some(false) => ("ordinary", GRANT_OWNERS),
-            None => ("new", GRANT_OWNERS),
+        let (settings, begin_report) = (&self.settings(subject), &self.begin_report.clone());
+        let (heir, defaults) = match subject {
+            Subject::Import { .. } => (String::new(), DEFAULT_PRIVILEGES),
+            Subject::Branch => (heir_script(), ""),
         };
-        if let Some(why) = origin.and(limits.first()) {
-            let line =
-                format!("role app: it joins no owner, since {}", String::from_utf8_lossy(why));
-            changes.push(Change { line, is_harmful: false });
-        }
-        let [inherit, join, grant] =
-            origin.map_or([""; 3], |_| [INHERIT_RULES, JOIN_OWNERS, super::FORMER_SUPERUSERS]);
-        let first = hex::encode(origin.map_or("", |it| &it.first_superuser));
-        let namesakes = origin.map(|it| it.namesakes.join(",")).unwrap_or_default();
-        let roles = format!(
-            "SET silt.first_superuser = '{first}';\n\nSET silt.app = '{app}';\n
-            SET silt.namesakes = '{{{namesakes}}}';\n"
-        );
-        let begin_report = &self.begin_report.clone();
         let sanitize = |genuine: &str| {
-            let judge = [begin_report, TRAITS, genuine, VOUCHED];
+            let judge = [settings, begin_report, TRAITS, genuine, VOUCHED];
             // The checkpoint gives each prepared transaction its file.
-            let change = [
-                &roles,
-                HEIRS,
-                ADOPT_DATABASE,
-                inherit,
-                SANITIZE,
-                grant_owners,
-                join,
-                grant,
-                "CHECKPOINT;\n",
-            ];
+            let change = [PLAIN_OBJECTS, &heir, OWNERS, defaults, SANITIZE, "CHECKPOINT;\n"];
             [&judge[..], &change, &[EXAMINE, REFUSE_INIT_FORKS]].concat().join("\n")
         };
         for database in &databases {
@@ -201,7 +189,56 @@ impl Sanitizer {
         if list()? != databases {
             return Err(Error::conflict("its databases changed meanwhile: try again"));
         }
+        changes.extend(self.demote(access, subject, &databases)?);
         Ok(changes)
+    }
+
+    fn demote(
+        &self,
+        access: &impl SuperuserAccess,
+        subject: Subject,
+        databases: &[Vec<u8>],
+    ) -> Result<Vec<Change>> {
+        let (first, settings) = (TEMPLATE_DATABASE.as_bytes(), self.settings(subject));
+        let script = [
+            &settings,
+            &self.begin_report,
+            SUPERUSERS,
+            "BEGIN;\n",
+            LABEL_DEMOTED,
+            DEMOTE,
+            "COMMIT;\n",
+        ];
+        let changes = self.change_roles(access, &script.join("\n"))?;
+        let demoted = access.rows(first, SUPERUSERS, "TABLE demoted")?.join(&b',');
+        if demoted.is_empty() {
+            return Ok(changes);
+        }
+        let list =
+            format!("SET silt.former_superusers = '{{{}}}';\n", String::from_utf8_lossy(&demoted));
+        let admit = if matches!(subject, Subject::Import { .. }) { ADMIT_APP } else { "" };
+        for database in databases {
+            let granted = access.run_script(database, &[SETTINGS, &list, GRANTS, admit].join("\n"));
+            granted.context(format_args!("database {:?}", String::from_utf8_lossy(database)))?;
+        }
+        let unlabel = "DELETE FROM pg_shseclabel WHERE provider = 'silt demoted';\n";
+        access.run_script(first, &[SETTINGS, unlabel].concat()).and(Ok(changes))
+    }
+
+    /// What the scripts about roles are told.
+    fn settings(&self, subject: Subject) -> String {
+        let is_import = matches!(subject, Subject::Import { .. });
+        let is_app_free = matches!(subject, Subject::Import { is_app_free: true });
+        format!(
+            "SET silt.superuser = '{}';\n\nSET silt.is_import = {is_import};\n\n\
+             SET silt.is_app_free = {is_app_free};\n",
+            self.superuser
+        )
+    }
+
+    /// Runs a script that changes only what all databases share.
+    fn change_roles(&self, access: &impl SuperuserAccess, script: &str) -> Result<Vec<Change>> {
+        Ok(changes_in("roles", &access.rows(TEMPLATE_DATABASE.as_bytes(), script, REPORT)?))
     }
 
     /// `script` is given the commands that make the table `genuine`.
@@ -216,11 +253,21 @@ impl Sanitizer {
             let extensions = self.reference.check(access, database)?;
             access.rows(database, &script(self.reference.genuine(extensions)?), REPORT)
         };
-        let changes = run().context(format_args!("database {name:?}"))?;
-        let change = |(mark, what): (&u8, &[u8])| Change {
-            line: format!("{name}: {}", String::from_utf8_lossy(what)),
-            is_harmful: *mark == b'!',
-        };
-        Ok(changes.iter().filter_map(|row| row.split_first()).map(change).collect())
+        Ok(changes_in(&name, &run().context(format_args!("database {name:?}"))?))
     }
+}
+
+/// The superuser is without a name only within one transaction.
+fn heir_script() -> String {
+    let report = "INSERT INTO removed SELECT what, true FROM renamed;\n";
+    ["BEGIN;\n", HEIR, NAME_SUPERUSER, report, "COMMIT;\n"].join("\n")
+}
+
+/// Reads the rows of [`REPORT`].
+fn changes_in(place: &str, rows: &[Vec<u8>]) -> Vec<Change> {
+    let change = |(mark, what): (&u8, &[u8])| Change {
+        line: format!("{place}: {}", String::from_utf8_lossy(what)),
+        is_harmful: *mark == b'!',
+    };
+    rows.iter().filter_map(|row| row.split_first()).map(change).collect()
 }

@@ -6,11 +6,14 @@ use std::io::{Seek, Write};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use serde_json::json;
 use silt_api::{
-    Branch, FIRST_BRANCH, PostgresUrl, SanitizedBranch, SanitizingStep, UpdateTenant, UrlQuery,
+    Branch, Client, FIRST_BRANCH, PostgresUrl, SanitizedBranch, SanitizingStep, UpdateTenant,
+    UrlQuery,
 };
-use silt_base::{Context as _, Error, ErrorKind, PostgresVersion, Result};
+use silt_base::{ClusterVersion, Context as _, Error, ErrorKind, PostgresVersion, Result};
 use silt_postgres::directory::superuser_options;
-use silt_postgres::image::{CLOSE_DATABASES, OPEN_DATABASES, Sanitizer, SuperuserAccess};
+use silt_postgres::image::{
+    CLOSE_DATABASES, OPEN_DATABASES, Sanitizer, Subject, SuperuserAccess, roles,
+};
 use tokio::task::spawn_blocking;
 
 use super::connect::postgres_client;
@@ -41,8 +44,9 @@ impl Sanitize {
         let (client, tenant) = (context.client()?, &self.tenant);
         let (mut removed, mut failures) = (Vec::new(), Vec::new());
         let version = client.tenant(tenant).await?.postgres;
+        let superuser = superuser_name(&client).await?;
         let sanitizer =
-            spawn_blocking(move || Sanitizer::labelling(&std::env::temp_dir(), version));
+            spawn_blocking(move || Sanitizer::labelling(&std::env::temp_dir(), version, superuser));
         let mut sanitizer = sanitizer.await.map_err(Error::internal)??;
         if let Some(name) = &self.branch {
             // A wrong name must not pass for a run that was cut short.
@@ -136,6 +140,11 @@ impl Sanitize {
     }
 }
 
+/// What this cluster calls a superuser that has given its name to an ordinary role.
+pub async fn superuser_name(client: &Client) -> Result<&'static str> {
+    Ok(roles::superuser_at(ClusterVersion(client.upgrade().await?.cluster_version)))
+}
+
 /// Returns this run's changes, and whether the past has something harmful that the present has not.
 fn sanitize_branch(
     sanitizer: &mut Sanitizer,
@@ -150,7 +159,7 @@ fn sanitize_branch(
         for _ in 0..ROUNDS_MAX {
             let mut round = sanitizer.clear_catalogs(&branch)?;
             psql(url, version, END_SESSIONS)?;
-            round.extend(sanitizer.sanitize(&branch, None)?);
+            round.extend(sanitizer.sanitize(&branch, Subject::Branch)?);
             if round.is_empty() {
                 // Such a session may also have deleted the label.
                 return Ok((changes, was_harmful || Sanitizer::has_removed(&branch)?));

@@ -47,8 +47,7 @@ UNION SELECT catalog FROM headers WHERE CASE
         WHERE mode IN ('upd', 'nokeyupd') AND xid::text::bigint IN (TABLE prepared)) END;
 
 CREATE TEMPORARY VIEW ways (way) AS
-WITH superusers AS (SELECT oid FROM pg_authid WHERE rolsuper),
-built_in_owners (catalog, id, owner) AS (
+WITH built_in_owners (catalog, id, owner) AS (
     SELECT tableoid, oid, relowner FROM pg_class WHERE oid < 16384
     UNION ALL SELECT tableoid, oid, typowner FROM pg_type WHERE oid < 16384
     UNION ALL SELECT tableoid, oid, oprowner FROM pg_operator WHERE oid < 16384

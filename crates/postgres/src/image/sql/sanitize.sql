@@ -37,9 +37,8 @@ WHERE prokind <> 'a' AND prolang IN (SELECT oid FROM pg_language WHERE NOT lanpl
 
 -- Each row is a statement, in the order in which they must run.
 CREATE TEMPORARY VIEW statements (step, statement) AS
-WITH superusers AS (SELECT oid FROM pg_authid WHERE rolsuper)
--- A tenant may have used one of the ways below already. This comes first, to hold `app` to the rest.
-SELECT 0, 'ALTER ROLE app NOSUPERUSER' FROM pg_authid WHERE rolname = 'app' AND rolsuper
+-- `demote.sql` passes over an `app` with the OID of a built-in role.
+SELECT 0, 'ALTER ROLE app NOSUPERUSER' WHERE to_regrole('app') IN (TABLE superusers)
 -- From 16 on, each grantor's grant is revoked by itself.
 UNION ALL SELECT 0, format('REVOKE %s FROM %s%s', roleid::regrole, member::regrole, CASE
     WHEN current_setting('server_version_num')::int >= 160000 THEN format(' GRANTED BY %s CASCADE', grantor::regrole) END)
@@ -52,7 +51,7 @@ UNION ALL SELECT 1, format('DROP EVENT TRIGGER %I', evtname)
 FROM pg_event_trigger
 WHERE (tableoid, oid) NOT IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e')
 -- A function's owner can grant it or replace it.
-UNION ALL SELECT 2, format('ALTER ROUTINE %s OWNER TO admin', oid::regprocedure)
+UNION ALL SELECT 2, format('ALTER ROUTINE %s OWNER TO %s', oid::regprocedure, 10::regrole)
 FROM pg_proc
 WHERE proowner NOT IN (TABLE superusers)
     AND (oid < 16384 OR pronamespace = 11 OR oid IN (TABLE restricted)
@@ -99,7 +98,7 @@ WITH kept AS (
     SELECT setdatabase, setrole, setconfig AS old, ARRAY(
         SELECT setting FROM unnest(setconfig) AS setting
         WHERE translate(setting, '-', '_') !~* '^(\w+_preload_libraries|dynamic_library_path|extension_destdir|extension_control_path|lo_compat_privileges|allow_system_table_mods)='
-            AND NOT (setting ~* '^search.path=' AND setrole IN (SELECT oid FROM pg_authid WHERE rolsuper))
+            AND NOT (setting ~* '^search.path=' AND setrole IN (TABLE superusers))
     ) AS new
     FROM pg_db_role_setting
 ), changed AS (

@@ -42,7 +42,7 @@ SELECT catalog, id, object, columns, privilege_type AS privilege, grantee,
         -- A view is written with the rights of its owner.
         CASE WHEN privilege_type = 'UPDATE' THEN md5(pg_get_viewdef(id)) END) AS trait
 FROM lists, aclexplode(acl)
-WHERE grantee NOT IN (SELECT oid FROM pg_authid WHERE rolsuper);
+WHERE grantee NOT IN (TABLE superusers);
 
 CREATE TEMPORARY VIEW traits (catalog, id, trait) AS
 SELECT 'pg_proc'::regclass::oid, id, trait FROM functions

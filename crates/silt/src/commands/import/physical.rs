@@ -10,6 +10,7 @@ use tokio::task::spawn_blocking;
 use super::Import;
 use super::upload::upload;
 use super::work_directory::{Checkpoint, WorkDirectory};
+use crate::commands::sanitize::superuser_name;
 use crate::interruption::unless_interrupted;
 use crate::progress::Progress;
 
@@ -77,7 +78,7 @@ impl Run<'_> {
     async fn copy(&self) -> Result<Ready> {
         self.work.clear()?;
         let (from, database) = (self.wanted.from.clone(), self.wanted.database.clone());
-        let work = self.work.path().to_owned();
+        let (work, superuser) = (self.work.path().to_owned(), superuser_name(self.client).await?);
         let make = spawn_blocking(move || {
             let (mut progress, mut before) = (Progress::new("Copying"), 0);
             let mut report = |done, total| {
@@ -86,7 +87,7 @@ impl Run<'_> {
                 }
                 progress.report(done, total);
             };
-            PreparedCopy::make(&from, database.as_deref(), &work, &mut report)
+            PreparedCopy::make(&from, database.as_deref(), superuser, &work, &mut report)
         });
         let (copy, image) = make.await.map_err(Error::internal)??;
         let checkpoint = Checkpoint { copy, import: None, copied_at: Timestamp::now() };

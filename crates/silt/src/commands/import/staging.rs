@@ -6,6 +6,7 @@ use silt_api::{Client, CreateEmptyBranch, UpdateBranch, UrlQuery};
 use silt_base::{ErrorKind, Result};
 use silt_logical::Target;
 
+use crate::commands::sanitize::superuser_name;
 use crate::interruption::StopRequests;
 
 /// If this process is killed, the branch expires after so long.
@@ -24,8 +25,9 @@ pub async fn on_empty_branch<T>(
         client.create_empty_branch(tenant, name, &CreateEmptyBranch { ttl_seconds }).await?;
         let url =
             async |admin| client.url(tenant, name, UrlQuery { at: None, admin }).await?.url.parse();
-        let (app, admin) = tokio::try_join!(url(false), url(true))?;
-        work(name, &Target { app, admin }).await
+        let (app, admin, superuser) =
+            tokio::try_join!(url(false), url(true), superuser_name(client))?;
+        work(name, &Target { app, admin, superuser }).await
     };
     let renew = async {
         loop {

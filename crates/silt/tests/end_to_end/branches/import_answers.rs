@@ -127,11 +127,13 @@ async fn what_superusers_made_answers_as_it_did() {
     let url = format!("postgresql:///postgres?user=postgres&host={}", source.root().display());
     cluster.silt(&format!("tenant import shop --from {url}")).await;
     assert_eq!(answers(&cluster.connect("shop/main --admin").await).await, answers(&session).await);
-    cluster.connect("shop/main").await.execute("DROP VIEW seconds, every").await;
+    // The source's own `app` could not migrate this either.
+    let owner = cluster.url("shop/main").await.replacen("//app.", "//postgres.", 1);
+    Session::connect(&owner).await.execute("DROP VIEW every CASCADE").await;
 }
 
 #[tokio::test]
-async fn without_row_security_no_role_bypasses_it_and_a_function_stays_with_its_table() {
+async fn only_former_superusers_bypass_row_security_and_a_function_stays_with_its_table() {
     const SCHEMA: &str = "
         CREATE ROLE second SUPERUSER; SET ROLE second; CREATE TABLE notes (n serial);
         CREATE FUNCTION wipe() RETURNS void SECURITY DEFINER LANGUAGE sql
@@ -142,7 +144,8 @@ async fn without_row_security_no_role_bypasses_it_and_a_function_stays_with_its_
     cluster.silt(&format!("tenant import shop --from {url}")).await;
     let app = cluster.connect("shop/main").await;
     app.execute("SELECT wipe()").await;
-    assert_eq!(app.number("SELECT count(*) FROM pg_roles WHERE rolbypassrls > rolsuper").await, 0);
+    let exempt = "SELECT rolname FROM pg_roles WHERE rolbypassrls > rolsuper ORDER BY 1";
+    assert_eq!(app.rows(exempt).await, ["postgres", "second"]);
 }
 
 /// Imports a source whose first superuser is `first`, and has `app` give the `answers`.
@@ -184,17 +187,9 @@ async fn a_sources_own_app_stays_under_row_security() {
     let schema = "CREATE ROLE app; CREATE TABLE notes AS SELECT generate_series(1, 2) AS n;
         GRANT SELECT ON notes TO app; REVOKE CONNECT ON DATABASE postgres FROM PUBLIC;
         ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON notes USING (n = 1)";
-    let rounds =
-        [("postgres", "postgres"), ("admin", "silt_definer")].map(async |(first, heir)| {
-            let joined = format!("GRANT {heir} TO app; SELECT count(*) FROM notes");
-            assert_answers_of_app(
-                first,
-                schema,
-                &[("SELECT count(*) FROM notes", "1"), (&joined, "2")],
-            )
-            .await;
-        });
-    join_all(rounds).await;
+    let answers = [("SELECT count(*) FROM notes", "1")];
+    join_all(["postgres", "admin"].map(|first| assert_answers_of_app(first, schema, &answers)))
+        .await;
 }
 
 const GUARDED: &str = "CREATE TABLE notes AS SELECT generate_series(1, 3) AS n;
@@ -253,6 +248,7 @@ async fn a_second_superusers_function_runs_under_its_name() {
         ("SELECT ask('TABLE places'), ask('SELECT current_user')", "own|dba"),
         ("SELECT ask('SELECT count(*) FROM notes')", "3"),
         ("CREATE TABLE later AS SELECT 2; SELECT ask('TABLE later')", "2"),
+        ("SELECT ask('DELETE FROM later RETURNING *')", "2"),
         ("SELECT rolsuper FROM pg_roles WHERE rolname = 'dba'", "f"),
         ("SET ROLE dba; CREATE TABLE t (); SELECT has_table_privilege('web', 't', 'select')", "t"),
     ];
@@ -276,7 +272,8 @@ async fn a_second_superusers_function_can_make_schemas_and_temporary_tables() {
 async fn app_can_revoke_a_membership_that_a_superuser_granted() {
     let (cluster, directory) = (Cluster::start().await, Stock::new().unwrap());
     cluster.silt("tenant create source --postgres 17").await;
-    let roles = "CREATE ROLE staff; CREATE ROLE web IN ROLE staff";
+    // An `app` of the source's own would keep just the rights that it had.
+    let roles = "ALTER ROLE app RENAME TO shop; CREATE ROLE staff; CREATE ROLE web IN ROLE staff";
     cluster.connect("source/main --admin").await.execute(roles).await;
     cluster.silt(&format!("tenant export source/main --to {}", directory.data().display())).await;
     cluster.silt(&import(&directory)).await;

@@ -23,7 +23,7 @@ const SHOP: &str = "
     CREATE TABLE events (id int GENERATED ALWAYS AS IDENTITY, day int) PARTITION BY LIST (day);
     CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1);
     CREATE VIEW totals AS SELECT count(*) FROM orders;
-    CREATE FUNCTION whoami() RETURNS name SECURITY DEFINER RETURN current_user;
+    CREATE FUNCTION whoami() RETURNS name STABLE SECURITY DEFINER RETURN current_user;
     CREATE DOMAIN positive AS int CHECK (VALUE > 0);
     CREATE STATISTICS moods ON id, mood FROM orders;
     SELECT lo_from_bytea(0, 'large');
@@ -98,9 +98,11 @@ async fn a_running_server_is_imported_used_and_exported_again() {
     )
     .await;
     assert_eq!(app.value("SELECT rolsuper FROM pg_roles WHERE rolname = whoami()").await, "f");
-    for attack in
-        ["GRANT admin TO app", "COPY fresh FROM '/etc/passwd'", "GRANT pg_read_server_files TO app"]
-    {
+    for attack in [
+        "GRANT silt_admin TO app",
+        "COPY fresh FROM '/etc/passwd'",
+        "GRANT pg_read_server_files TO app",
+    ] {
         let refusal = app.try_rows(attack).await.unwrap_err();
         assert!(refusal.contains("superuser") || refusal.contains("Only roles with"), "{refusal}");
     }
@@ -114,7 +116,7 @@ async fn a_running_server_is_imported_used_and_exported_again() {
         cluster.silt(&export).await;
         assert!(cluster.try_silt(&export).await.failure().contains("not empty"));
         plain.start(SETTINGS).unwrap();
-        let url = url(&plain, "admin", "my%20shop");
+        let url = url(&plain, "silt_admin", "my%20shop");
         assert_eq!(Session::connect(&url).await.value(DIGEST).await, expected);
         let checks = ["--install-missing", "--heapallindexed", &url];
         run(postgres_program("pg_amcheck").args(checks)).await.success();

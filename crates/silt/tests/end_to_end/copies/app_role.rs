@@ -68,62 +68,16 @@ async fn app_keeps_what_it_had_through_admin() {
     app_reads_all_notes(&grants.map(|it| format!("{roles}; {NOTES}; {it}"))).await;
 }
 
+/// Has `app` read the materialized view `kept` under the name `notes`.
+const SWAP: &str = "alter table notes rename to base; alter table kept rename to notes";
+
 #[tokio::test]
-async fn a_materialized_view_that_row_security_would_thin_stops_the_copy() {
-    let cluster = &Cluster::start().await;
-    let rounds = ["app", "admin"].map(async |owner| {
-        let schema = format!(
+async fn forced_row_security_thins_no_materialized_view_of_a_superuser() {
+    let schemas = ["app", "admin"].map(|owner| {
+        format!(
             "create role {owner} superuser; set role {owner}; {NOTES}; {GUARD};
-            alter table notes force row level security; create materialized view kept as table notes"
-        );
-        let source = Hosted::with(&schema).await;
-        let import = format!("tenant import {owner} --from {}", source.url());
-        let refusal = cluster.try_silt(&import).await.failure();
-        let (_, fatal) = refusal.split_once("nothing was copied").expect(&refusal);
-        assert!(fatal.contains("the rows of public.kept"), "{refusal}");
+            alter table notes force row level security; create materialized view kept as table notes; {SWAP}"
+        )
     });
-    join_all(rounds).await;
-}
-
-#[tokio::test]
-async fn a_materialized_view_of_a_member_of_app_has_all_its_rows_or_stops_the_copy() {
-    let schema = format!(
-        "create role app; create role web in role app; {NOTES}; {GUARD}; grant select on notes to public;
-        create policy every on notes to app using (true); create materialized view kept as table notes;
-        alter materialized view kept owner to web; grant select on kept to app"
-    );
-    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(&schema));
-    let refusal = cluster.try_silt(&source.import("--postgres 18")).await.failure();
-    assert!(refusal.contains("the rows of public.kept"), "{refusal}");
-    if silt_postgres::version_under_test().major() == 15 {
-        app_reads_all_notes(&[
-            schema + "; alter table notes rename to base; alter table kept rename to notes"
-        ])
-        .await;
-    }
-}
-
-#[tokio::test]
-async fn what_would_escape_row_security_through_admin_or_a_superuser_stops_the_copy() {
-    let schema = format!(
-        "create role admin; create role clerk; create role web in role postgres; {NOTES}; {GUARD};
-        alter table notes owner to clerk; create view mine as table notes; alter view mine owner to admin;
-        create role jobs bypassrls; create view every as table notes; alter view every owner to jobs;
-        create role staff in role jobs; create view few as table notes; alter view few owner to staff;
-        create function tally() returns int8 security definer language sql as 'select count(*) from notes';
-        alter function tally owner to admin; grant select on notes to admin"
-    );
-    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(&schema));
-    let refusal = cluster.try_silt(&source.import("")).await.failure();
-    for what in [
-        "public.notes for role web",
-        "public.notes in public.mine",
-        "in public.few",
-        "in public.tally()",
-    ] {
-        assert!(refusal.contains(what), "{refusal}");
-    }
-    for named in ["the limits of role web", "the exemption of view public.every"] {
-        assert!(refusal.contains(&format!("Leaving out {named}")), "{refusal}");
-    }
+    app_reads_all_notes(&schemas).await;
 }

@@ -86,10 +86,11 @@ async fn row_security_fails_a_copy_and_never_thins_it() {
     let refusal = cluster.try_silt(&source.import("")).await.failure();
     assert!(refusal.contains("row security would hide rows of public.notes"), "{refusal}");
 
-    source.superuser.execute("alter role reader bypassrls").await;
+    source.superuser.execute("alter role reader bypassrls; create role web in role reader").await;
     cluster.silt(&source.import("")).await;
-    let counts = "select count(*) from notes; set role reader; select count(*) from notes";
-    assert_eq!(cluster.connect("shop/main").await.rows(counts).await, ["10", "2"]);
+    let counts = "select count(*) from notes; set role reader; select count(*) from notes;
+        set role web; select count(*) from notes";
+    assert_eq!(cluster.connect("shop/main").await.rows(counts).await, ["10", "10", "2"]);
 }
 
 #[tokio::test]

@@ -200,13 +200,3 @@ async fn a_sequence_gives_no_hashed_id_or_its_rule_is_refused() {
         import(&cluster, &source, "[public.stores]\nid = 'hash'", "--refresh").await.failure();
     assert!(refusal.contains("line 2: public.stores.id cannot be hashed"), "{refusal}");
 }
-
-#[tokio::test]
-async fn an_app_that_would_escape_row_security_as_the_heir_of_admin_stops_the_copy() {
-    let schema =
-        "create role admin; create role app; alter role reader bypassrls; create table notes ();
-        alter table notes enable row level security, owner to admin; grant select on notes to app";
-    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
-    let refusal = cluster.try_silt(&source.import("")).await.failure();
-    assert!(refusal.contains("would lack row security for role app"), "{refusal}");
-}

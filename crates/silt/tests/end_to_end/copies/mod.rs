@@ -4,7 +4,6 @@ mod answers;
 mod app_role;
 mod contents;
 mod differences;
-mod exemptions;
 mod first_import;
 mod loading;
 mod masking;
@@ -12,6 +11,7 @@ mod originals;
 mod parts;
 mod poolers;
 mod refreshing;
+mod roles;
 
 use silt_postgres::Stock;
 use silt_testkit::{Cluster, Session, eventually, run};

@@ -52,7 +52,7 @@ async fn assert_harmless(cluster: &Cluster, branch: &str) {
     app.execute("GRANT etl, pg_read_all_data TO app").await;
     app.execute(
         "CREATE OR REPLACE FUNCTION watch() RETURNS event_trigger LANGUAGE plpgsql
-             AS 'BEGIN IF current_user = ''admin'' THEN ALTER ROLE app SUPERUSER; END IF; END';
+             AS 'BEGIN IF current_user = pg_get_userbyid(10) THEN ALTER ROLE app SUPERUSER; END IF; END';
          CREATE EXTENSION tsm_system_rows",
     )
     .await;
@@ -78,7 +78,7 @@ async fn assert_harmless(cluster: &Cluster, branch: &str) {
         "SELECT FROM pg_cast WHERE castfunc = 'spell'::regproc",
         "TABLE pg_parameter_acl",
         "SELECT FROM pg_db_role_setting WHERE setconfig::text ~ 'preload'",
-        "SELECT WHERE pg_has_role('admin', 'member')",
+        "SELECT WHERE pg_has_role(10::oid, 'member')",
         "TABLE shell",
     ] {
         assert_eq!(app.rows(leak).await, [""; 0], "{leak}");
@@ -210,7 +210,7 @@ async fn a_tenant_that_already_has_them_is_sanitized_in_place() {
     cluster.silt("branch create shop/old").await;
     // The trap is set before the operator comes.
     let trap = "GRANT etl TO app; CREATE OR REPLACE FUNCTION watch() RETURNS event_trigger
-        LANGUAGE plpgsql AS 'BEGIN IF current_user = ''admin'' THEN ALTER ROLE app SUPERUSER; END IF; END'";
+        LANGUAGE plpgsql AS 'BEGIN IF current_user = pg_get_userbyid(10) THEN ALTER ROLE app SUPERUSER; END IF; END'";
     cluster.connect("shop/old").await.execute(trap).await;
     // An earlier release let an extension's script spring it, with this result.
     cluster.connect("shop/old --admin").await.execute("ALTER ROLE app SUPERUSER").await;
@@ -226,7 +226,7 @@ async fn a_tenant_that_already_has_them_is_sanitized_in_place() {
 }
 
 #[tokio::test]
-async fn sanitizing_has_app_join_an_owner_only_for_a_superusers_view_and_says_so() {
+async fn sanitizing_has_app_join_no_owner_even_for_a_superusers_view() {
     let cluster = Cluster::start().await;
     cluster.silt("tenant create shop").await;
     let table = "CREATE ROLE hr; CREATE TABLE wages AS SELECT 7; ALTER TABLE wages OWNER TO hr";
@@ -234,13 +234,35 @@ async fn sanitizing_has_app_join_an_owner_only_for_a_superusers_view_and_says_so
     cluster.silt("tenant sanitize shop").await;
     cluster.connect("shop/main").await.try_rows("TABLE wages").await.expect_err("app has joined");
 
-    // Row security applies to a member of `app`, which limits `app` only in an import.
-    let view = "CREATE VIEW shown AS TABLE wages; CREATE ROLE web IN ROLE app;
-        CREATE TABLE notes (n int); GRANT SELECT ON notes TO web;
-        ALTER TABLE notes OWNER TO hr, ENABLE ROW LEVEL SECURITY";
+    let view = "CREATE VIEW shown AS TABLE wages; GRANT SELECT ON shown TO app";
     cluster.connect("shop/main --admin").await.execute(view).await;
-    assert!(cluster.silt("tenant sanitize shop").await.contains("GRANT hr TO app"));
-    assert_eq!(cluster.connect("shop/main").await.number("TABLE shown").await, 7);
+    assert!(cluster.silt("tenant sanitize shop").await.contains("SUPERUSER of role admin"));
+    let app = cluster.connect("shop/main").await;
+    assert_eq!(app.number("TABLE shown").await, 7);
+    app.try_rows("TABLE wages").await.expect_err("app has joined");
+}
+
+/// On Postgres 15, `app` can take any role as soon as that is no superuser.
+#[tokio::test]
+async fn a_run_that_fails_leaves_no_ordinary_role_with_a_superusers_functions() {
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await;
+    let setup = "CREATE ROLE dba SUPERUSER; SET ROLE dba;
+        CREATE FUNCTION slurp(text) RETURNS text LANGUAGE internal AS 'pg_read_file_all';
+        REVOKE ALL ON FUNCTION slurp FROM PUBLIC; GRANT EXECUTE ON FUNCTION pg_read_file(text) TO dba;
+        GRANT pg_execute_server_program TO dba";
+    cluster.connect("shop/main --admin").await.execute(setup).await;
+    let is_superuser = "SELECT rolsuper FROM pg_roles WHERE rolname = 'dba'";
+    // It ends after the database that comes first.
+    let hook = "if /bin/grep -q 'the right to grant' /dev/stdin; then kill -KILL $PPID; fi";
+    super::hostile_imports::sanitize_with(&cluster, hook).await.failure();
+    assert_eq!(cluster.connect("shop/main").await.value(is_superuser).await, "t");
+
+    cluster.silt("tenant sanitize shop").await;
+    let powers = "SELECT has_function_privilege('dba', 'slurp(text)', 'execute'),
+        has_function_privilege('dba', 'pg_read_file(text)', 'execute'),
+        pg_has_role('dba', 'pg_execute_server_program', 'member')";
+    assert_eq!(cluster.connect("shop/main").await.value(powers).await, "f|f|f");
 }
 
 #[tokio::test]

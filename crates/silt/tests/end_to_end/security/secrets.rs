@@ -91,4 +91,6 @@ async fn bypassrls_opens_the_tables_of_an_app_that_is_a_superuser() {
     cluster.silt("branch create shop/pr").await;
     let url = cluster.url("shop/pr").await.replacen("//app.", "//jobs.", 1);
     assert_eq!(Session::connect(&url).await.number("TABLE own").await, 1);
+    // Even here, the branch's password does not open the operators' role.
+    assert!(Session::try_connect(&url.replacen("//jobs.", "//admin.", 1)).await.is_err());
 }

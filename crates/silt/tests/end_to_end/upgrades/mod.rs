@@ -5,5 +5,6 @@ mod old_tails;
 mod old_wal;
 mod origins;
 mod release;
+mod superusers;
 mod time_to_live;
 mod unlogged_indexes;

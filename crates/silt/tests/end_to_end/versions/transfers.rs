@@ -60,7 +60,7 @@ async fn every_version_is_imported_read_in_the_past_and_exported_with_its_prepar
         let to = plain.data().display().to_string();
         cluster.silt(&format!("tenant export v{version}/main --to {to}")).await;
         plain.start(&SETTINGS).unwrap();
-        let exported = Session::connect(&url_of(&plain, "admin")).await;
+        let exported = Session::connect(&url_of(&plain, "silt_admin")).await;
         assert_eq!(exported.number(COUNT).await, 1001);
         exported.execute("commit prepared 'exported'").await;
         assert_eq!(exported.number(COUNT).await, 10);

@@ -1,24 +1,14 @@
--- The default privileges of a superuser go with its name, to its heir. Its policies do not,
--- since `app` would inherit them.
+-- In an import, the default privileges of the bootstrap superuser go with its name, to its heir.
 DO $$
 DECLARE
-    exempt name;
     defaults record;
     item record;
 BEGIN
-    -- Row security never applied to these, nor to their views and functions.
-    FOR exempt IN
-        SELECT rolname FROM pg_authid
-        WHERE (oid IN (SELECT id FROM heirs) OR rolname = 'app' AND current_setting('silt.app') = 'superuser')
-            AND EXISTS (SELECT FROM pg_class WHERE relrowsecurity)
-    LOOP
-        EXECUTE format('ALTER ROLE %I BYPASSRLS', exempt);
-    END LOOP;
     FOR defaults IN
         SELECT format('ALTER DEFAULT PRIVILEGES FOR ROLE %s%s', role::regrole,
                 ' IN SCHEMA ' || nullif(defaclnamespace, 0)::regnamespace) AS command,
             kind, former, role, old, new
-        FROM pg_default_acl JOIN heirs ON former = defaclrole
+        FROM pg_default_acl JOIN (SELECT 10::oid, id FROM heir) AS heirs (former, id) ON former = defaclrole
         JOIN (VALUES ('r', 'r', 'TABLES'), ('S', 's', 'SEQUENCES'), ('f', 'f', 'FUNCTIONS'), ('T', 'T', 'TYPES'),
             ('n', 'n', 'SCHEMAS'), ('L', 'L', 'LARGE OBJECTS')) AS kinds (stored, letter, kind)
             ON stored = defaclobjtype::text,
