@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::BufMut;
 use silt_base::{Error, Result, waits};
+use silt_wire::protocol::compute::ClientInfo;
 use silt_wire::protocol::compute::SessionRequest;
 use silt_wire::protocol::control::Login;
 use silt_wire::security::{Identity, Stranger, fail_login};
@@ -38,7 +39,7 @@ pub struct Authenticated {
     pub credential: Credential,
     /// As the client named it. The credential's is `app` if this is an ordinary `admin`.
     pub role: String,
-    pub address: SocketAddr,
+    pub info: ClientInfo,
     /// It wants no session: see [`Login::HOLD_SUFFIX`].
     is_hold: bool,
     /// SCRAM's last message, which has not been sent yet.
@@ -223,6 +224,9 @@ async fn authenticate(
     let holder = user.strip_suffix(Login::HOLD_SUFFIX);
     let login = addressing::login(holder.unwrap_or(user), &options, client.server_name())?;
     let is_hold = holder.is_some();
+    let canonical = |it: SocketAddr| SocketAddr::new(it.ip().to_canonical(), it.port());
+    let server_address = Some(canonical(client.socket().local_addr()?));
+    let info = ClientInfo { address: canonical(peer), server_address, tls: client.tls_info() };
     let client = &mut client.stream;
     startup.set("user", &login.role);
     // A URL can have these settings of libpq's. asyncpg sends them on, as it does any that it does
@@ -271,8 +275,7 @@ async fn authenticate(
         startup.set("options", &format!("{ADMIN_OPTIONS} {own}"));
     }
     let reply = Message::sasl(SaslStep::Outcome, &outcome).encode();
-    let address = SocketAddr::new(peer.ip().to_canonical(), peer.port());
-    Ok(Authenticated { credential, role: login.role, reply, address, is_hold })
+    Ok(Authenticated { credential, role: login.role, reply, info, is_hold })
 }
 
 async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {

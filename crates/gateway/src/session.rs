@@ -9,7 +9,7 @@ use silt_base::{Error, Place, Result, planted};
 use silt_tls_records::Keys;
 use silt_wire::Stream;
 use silt_wire::health::{Check, Health};
-use silt_wire::protocol::compute::{ClientInfo, Session, SessionRequest};
+use silt_wire::protocol::compute::{Session, SessionRequest};
 use silt_wire::protocol::control::{Login, Placement};
 use silt_wire::transport::handover::{Courier, Ticket};
 use silt_wire::transport::{lanes, read_message};
@@ -56,7 +56,7 @@ impl<'a> Attached<'a> {
     pub async fn start(
         gateway: &'a Gateway,
         can_hand_over: bool,
-        Authenticated { credential, role, address, .. }: &Authenticated,
+        Authenticated { credential, role, info, .. }: &Authenticated,
         startup: &Startup,
     ) -> Result<Self> {
         let _slot = take_place(gateway, &credential.login)?;
@@ -69,7 +69,7 @@ impl<'a> Attached<'a> {
             is_tenants,
             is_app_ordinary: credential.is_app_ordinary,
             wants_ticket: true,
-            client: Some(ClientInfo { address: *address }),
+            client: Some(info.clone()),
         };
         let (placement, host, path) = loop {
             let (placement, Session { stream: mut host, ticket }) =

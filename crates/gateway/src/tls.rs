@@ -7,10 +7,12 @@ use std::task::{Context, Poll, ready};
 
 use silt_base::{Error, Result};
 use silt_tls_records::{Keys, SecretLog};
+use silt_wire::protocol::compute::TlsInfo;
 use silt_wire::security::Identity;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::{CipherSuite, SupportedCipherSuite};
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
@@ -80,6 +82,12 @@ impl Client {
         encrypted.get_ref().1.server_name()
     }
 
+    /// `None` without TLS.
+    pub fn tls_info(&self) -> Option<TlsInfo> {
+        let Either::Right(encrypted) = &self.stream else { return None };
+        encrypted.get_ref().1.negotiated_cipher_suite().map(describe)
+    }
+
     /// Not with TLS 1.2, nor if the gateway has read anything that the client sent after its login.
     pub fn can_be_handed_over(&self) -> bool {
         let Either::Right(encrypted) = &self.stream else { return true };
@@ -98,6 +106,28 @@ impl Client {
         let keys = keys.ok_or_else(|| Error::invalid("too many key updates during the login"))?;
         Ok((socket.socket, Some(keys)))
     }
+}
+
+/// Postgres shows OpenSSL's names, which differ from those of rustls.
+fn describe(suite: SupportedCipherSuite) -> TlsInfo {
+    use CipherSuite::*;
+    let (version, key_bytes) = match suite {
+        SupportedCipherSuite::Tls12(it) => ("TLSv1.2", it.aead_alg.key_block_shape().enc_key_len),
+        SupportedCipherSuite::Tls13(it) => ("TLSv1.3", it.aead_alg.key_len()),
+    };
+    let cipher = match suite.suite() {
+        TLS13_AES_128_GCM_SHA256 => "TLS_AES_128_GCM_SHA256",
+        TLS13_AES_256_GCM_SHA384 => "TLS_AES_256_GCM_SHA384",
+        TLS13_CHACHA20_POLY1305_SHA256 => "TLS_CHACHA20_POLY1305_SHA256",
+        TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256 => "ECDHE-ECDSA-AES128-GCM-SHA256",
+        TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384 => "ECDHE-ECDSA-AES256-GCM-SHA384",
+        TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256 => "ECDHE-ECDSA-CHACHA20-POLY1305",
+        TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256 => "ECDHE-RSA-AES128-GCM-SHA256",
+        TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384 => "ECDHE-RSA-AES256-GCM-SHA384",
+        TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256 => "ECDHE-RSA-CHACHA20-POLY1305",
+        other => other.as_str().unwrap_or("unknown"),
+    };
+    TlsInfo { version: version.into(), cipher: cipher.into(), bits: 8 * key_bytes as u16 }
 }
 
 /// Follows the records that are read, since rustls does not say whether it holds part of one.

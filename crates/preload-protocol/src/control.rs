@@ -61,6 +61,8 @@ pub struct Fields {
     pub start_lsn: AtomicU64,
     /// From the host: the same, less the made-up checkpoint.
     pub shown_lsn: AtomicU64,
+    /// From the host: the tenant's, which `pg_control` lacks.
+    pub system_identifier: AtomicU64,
     /// From the host: Postgres may add no directory to this many of databases and tablespaces.
     pub directories_max: AtomicU64,
     /// From the host: the room in the data directory that caches must leave free.

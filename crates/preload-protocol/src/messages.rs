@@ -130,8 +130,25 @@ pub struct NewSession {
     pub is_tenants: bool,
     /// The login is to fail if its role is a superuser.
     pub refuses_superuser: bool,
-    /// Where the client is, as its gateway sees it. The host's own sessions are local.
-    pub address: Option<SocketAddr>,
+    /// The host's own sessions have none.
+    pub connection: Option<Connection>,
+}
+
+/// A client's connection, as its gateway sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Connection {
+    pub client_address: SocketAddr,
+    /// The gateway's own end.
+    pub server_address: Option<SocketAddr>,
+    pub encryption: Option<Encryption>,
+}
+
+/// The columns of `pg_stat_ssl`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Encryption {
+    pub version: String,
+    pub cipher: String,
+    pub bits: u16,
 }
 
 /// As the user of an operator's or the host's session, this stands for the bootstrap superuser, whose

@@ -12,6 +12,8 @@ macro_rules! call {
     }};
 }
 
+mod builtins;
+pub mod connection;
 pub mod databases;
 pub mod extensions;
 pub mod init_forks;
@@ -24,6 +26,7 @@ pub mod reminder;
 pub mod secrets;
 pub mod standby;
 pub mod statements;
+pub mod system_identifier;
 pub mod unlogged;
 pub mod wal_write;
 

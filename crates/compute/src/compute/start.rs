@@ -189,6 +189,7 @@ impl Compute {
         let earlier = may_have_run.then(|| host.statistics.clone().fetch(timeline, start));
         let statistics = OptionFuture::from(earlier).await.flatten();
         let postmaster_config = boot.postmaster_config.clone();
+        compute.postmaster.identify(spec.lineage.tenant);
         compute.postmaster.bind(boot, statistics, spec.is_fork).await?;
         compute.set_protected(spec.is_protected);
         compute.share_disk();

@@ -70,6 +70,12 @@ impl Postmaster {
         self.sandbox.memory_bytes()
     }
 
+    /// Tells Postgres whose it is, before any session can ask.
+    pub fn identify(&self, tenant: silt_base::TenantId) {
+        let identifier = silt_postgres::directory::system_identifier(tenant);
+        self.control.system_identifier.store(identifier, Release);
+    }
+
     /// Gives Postgres its branch. It goes on once its [`Endpoints`] are served.
     pub async fn bind(&self, boot: Boot, statistics: Option<Vec<u8>>, is_fork: bool) -> Result<()> {
         self.sandbox.set_priority(if is_fork { Priority::Fork } else { Priority::Primary });

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use rustix::net::{SendFlags, Shutdown};
 use silt_base::{Error, Result, waits};
-use silt_preload_protocol::{NewSession, SESSIONS_MAX, monotonic_nanos};
+use silt_preload_protocol::{Connection, Encryption, NewSession, SESSIONS_MAX, monotonic_nanos};
 use silt_tls_records::{Keys, Writer};
-use silt_wire::protocol::compute::ClientInfo;
+use silt_wire::protocol::compute::{ClientInfo, TlsInfo};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::sync::watch;
@@ -205,7 +205,7 @@ impl Session {
                 has_tls: tls.is_some(),
                 is_tenants,
                 refuses_superuser: is_tenants && self.is_app_ordinary,
-                address: info.as_ref().map(|it| it.address),
+                connection: info.map(connection),
             };
             postmaster.hand_over(&session, socket.as_fd(), theirs.as_fd()).await?;
             drop(theirs);
@@ -265,6 +265,12 @@ impl Drop for Session {
         self.release_client();
         self.sessions.state.send_modify(|state| state.slots[self.slot] = None);
     }
+}
+
+fn connection(ClientInfo { address, server_address, tls }: ClientInfo) -> Connection {
+    let encryption =
+        tls.map(|TlsInfo { version, cipher, bits }| Encryption { version, cipher, bits });
+    Connection { client_address: address, server_address, encryption }
 }
 
 /// What a gateway is told of a compute that takes no more sessions.

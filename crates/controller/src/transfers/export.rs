@@ -73,9 +73,9 @@ impl Transfers {
                  repairs: connect to the branch, or to a fork of that moment, and export that",
             ));
         }
-        let (at, now) = (point.position, SystemTime::now());
+        let (at, tenant, now) = (point.position, point.timeline.tenant.id, SystemTime::now());
         let export =
-            Export::begin(&pages, at, pages.image_lsn(), now, self.directories_max).await?;
+            Export::begin(&pages, at, pages.image_lsn(), tenant, now, self.directories_max).await?;
         Ok((pages, export))
     }
 }

@@ -1,7 +1,7 @@
 //! The format of `global/pg_control`.
 
 use bytes::BufMut;
-use silt_base::{Error, PostgresVersion, Result, checksum};
+use silt_base::{Error, PostgresVersion, Result, TenantId, checksum};
 
 use super::path::FILE_BLOCKS;
 use crate::format::Format;
@@ -29,6 +29,12 @@ const DATA_CHECKSUMS_AT: usize = 252;
 const LAST_FIELDS_AT: usize = 256;
 const FLOAT_SAMPLE_AT: usize = 208;
 const SEGMENT_BYTES_AT: usize = 228;
+
+/// The identifier that users see, by which their tools tell one database server from another. As with
+/// physical copies, a tenant's branches and exports share it. It is positive as a `bigint`.
+pub fn system_identifier(tenant: TenantId) -> u64 {
+    (tenant.0 as u64 >> 1).max(1)
+}
 
 /// The choices made when Postgres was compiled, and where the file records them.
 const BUILD: [(&str, usize, u32); 9] = [

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::SystemTime;
 
 use bytes::{Bytes, BytesMut};
-use silt_base::{Error, Lsn, Result};
+use silt_base::{Error, Lsn, Result, TenantId};
 
 use super::{ANSWER_DEFAULTS, Access, Listing, PagedFile, SmallFile, Snapshot};
 use crate::legacy::unlogged_indexes::{self, Suspects};
@@ -50,10 +50,12 @@ impl Export {
         store: &impl Store,
         at: Lsn,
         image_lsn: Lsn,
+        tenant: TenantId,
         now: SystemTime,
         directories_max: usize,
     ) -> Result<Self> {
-        let snapshot = Snapshot::read_up_to(store, at, directories_max).await?;
+        let mut snapshot = Snapshot::read_up_to(store, at, directories_max).await?;
+        snapshot.control.system_identifier = super::system_identifier(tenant);
         let boot = snapshot.boot(Access::Write, now);
         let time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
         let sequences = Sequences::new(image_lsn);

@@ -12,6 +12,7 @@ mod toast;
 mod unlogged;
 
 pub use self::boot::{Access, Boot, PostmasterConfig, SmallFile, fixed_directories, lay_pieces};
+pub use self::control::system_identifier;
 pub use self::export::Export;
 pub use self::forks::{StoredFork, is_index, is_system, written_blocks};
 pub use self::path::{CONTROL_FILE, RelationPath, VERSION_FILE};

@@ -27,6 +27,7 @@ use crate::{Fork, RelationFile};
 
 /// Postgres uses this to tell its own log from another cluster's, and an image leaves its log
 /// behind. Having one for all tenants lets a Postgres be started before its tenant is known.
+/// Users see [`crate::directory::system_identifier`] instead.
 const SYSTEM_IDENTIFIER: u64 = u64::from_be_bytes(*b"Silt\0\0\0\0");
 
 #[derive(Clone, Hash)]

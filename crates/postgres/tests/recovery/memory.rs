@@ -138,7 +138,14 @@ impl Memory {
 
     /// Writes the data directory as of `at`.
     pub fn export(&self, at: Lsn, directory: &Path) {
-        let begin = Export::begin(self, at, self.start, SystemTime::now(), LOADED_DIRECTORIES_MAX);
+        let begin = Export::begin(
+            self,
+            at,
+            self.start,
+            silt_base::TenantId(2),
+            SystemTime::now(),
+            LOADED_DIRECTORIES_MAX,
+        );
         let mut export = block_on(begin).unwrap();
         let mut archive = Vec::new();
         while let Some(chunk) = block_on(export.next(self)).unwrap() {

@@ -222,7 +222,8 @@ fn a_higher_bound_loads_and_exports_more_databases() {
     let snapshot = block_on(Snapshot::read_up_to(&memory, memory.start, 150_000)).unwrap();
     assert!(snapshot.boot(Access::Write, SystemTime::now()).directory_keys.len() > 140_000);
     let (at, now) = (memory.start, SystemTime::now());
-    let export = |bound| block_on(Export::begin(&memory, at, at, now, bound));
+    let export =
+        |bound| block_on(Export::begin(&memory, at, at, silt_base::TenantId(2), now, bound));
     assert!(export(LOADED_DIRECTORIES_MAX).is_err());
     assert!(export(150_000).unwrap().length() > 140_000 * 512);
 }

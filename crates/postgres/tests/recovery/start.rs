@@ -102,7 +102,14 @@ fn endless_relations_are_listed_one_at_a_time_and_not_exported() {
     let listing = block_on(list).unwrap();
     assert_eq!((listing.files.len(), listing.next_number), (3 << 15, Some(100_001)));
     let (at, now) = (memory.start, SystemTime::now());
-    let export = block_on(Export::begin(&memory, at, at, now, LOADED_DIRECTORIES_MAX));
+    let export = block_on(Export::begin(
+        &memory,
+        at,
+        at,
+        silt_base::TenantId(2),
+        now,
+        LOADED_DIRECTORIES_MAX,
+    ));
     assert!(export.is_err_and(|error| error.to_string().contains("1 PiB")));
 }
 

@@ -17,7 +17,7 @@ use rustix::io::{Errno, Result};
 
 use crate::extensions::{TRUSTING_LINE, is_trusted};
 use crate::postgres::extensions::{self, CALL_STARTS, Callee, Hooks};
-use crate::postgres::statements;
+use crate::postgres::{connection, statements};
 use crate::session::Commit;
 
 static NEXT_HOOKS: OnceLock<Hooks> = OnceLock::new();
@@ -91,11 +91,15 @@ unsafe extern "C" fn on_function(id: u32) -> bool {
         unsafe { extensions::check_owner_of_function(id) };
     }
     NEXT_HOOKS.wait().1.is_some_and(|next| unsafe { next(id) })
+        || unsafe { connection::may_be_of_sslinfo(id) }
 }
 
-unsafe extern "C" fn on_call(event: c_int, callee: *const Callee, state: *mut c_void) {
+unsafe extern "C" fn on_call(event: c_int, callee: *mut Callee, state: *mut c_void) {
     if event == CALL_STARTS && extensions::is_running_script() {
         unsafe { extensions::check_owner_of_function((*callee).id) };
+    }
+    if event == CALL_STARTS {
+        unsafe { connection::redirect_sslinfo(callee) };
     }
     if let Some(next) = NEXT_HOOKS.wait().2 {
         unsafe { next(event, callee, state) };

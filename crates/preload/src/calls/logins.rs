@@ -12,9 +12,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use silt_preload_protocol::FIRST_SUPERUSER;
 
 use super::COMPUTE;
-use crate::postgres::login_triggers;
 use crate::postgres::logins::{self, AuthenticationHook, Port};
 use crate::postgres::parameters::{self, SetBy};
+use crate::postgres::{connection, login_triggers};
 
 const APP_ROLE: &CStr = c"app";
 
@@ -39,6 +39,9 @@ unsafe extern "C" fn on_login(port: *const Port, status: c_int) {
     }
     if COMPUTE.get().is_some_and(|compute| compute.sessions.refuses_superuser()) {
         unsafe { logins::refuse_if_superuser(role) };
+    }
+    if let Some(client) = COMPUTE.get().and_then(|compute| compute.sessions.take_connection()) {
+        unsafe { connection::describe(role, client) };
     }
     if role != APP_ROLE {
         unsafe { parameters::allow(SetBy::Superusers) };

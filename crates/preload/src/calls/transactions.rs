@@ -51,6 +51,7 @@ unsafe extern "C" fn on_transaction(event: c_int, _: *mut c_void) {
         unsafe { sequences::before_commit() };
     }
     if event <= PREPARE {
+        postgres::connection::fill_in_status();
         sequences::end_transaction();
         unsafe { unlogged::end_transaction(compute, event == ABORT) };
         let has_commit_record = event == COMMIT && postgres::has_transaction_id();
@@ -128,6 +129,10 @@ unsafe extern "C" fn on_object(
     {
         sequences::before_call(compute, id);
         unsafe { unlogged::before_call(compute, id) };
+        postgres::connection::before_call(id);
+        if id == postgres::system_identifier::CONTROL_SYSTEM {
+            postgres::system_identifier::show(compute.control.system_identifier.load(SeqCst));
+        }
         if id == standby::LAST_REPLAY_LSN && standby::is_standby() {
             standby::show_as_replayed(compute.control.shown_lsn.load(SeqCst));
         }

@@ -2,6 +2,7 @@
 
 use std::ffi::{c_char, c_int, c_void};
 
+use super::builtins::Body;
 use super::secrets::{deny, is_superuser, owner};
 use super::{function, variable};
 
@@ -9,7 +10,7 @@ type Pointer = *mut c_void;
 pub type UtilityHook =
     unsafe extern "C" fn(Pointer, Pointer, bool, c_int, Pointer, Pointer, Pointer, Pointer);
 pub type FunctionHook = unsafe extern "C" fn(u32) -> bool;
-pub type CallHook = unsafe extern "C" fn(c_int, *const Callee, Pointer);
+pub type CallHook = unsafe extern "C" fn(c_int, *mut Callee, Pointer);
 pub type Hooks = (UtilityHook, Option<FunctionHook>, Option<CallHook>);
 
 /// `FHET_START`, in `fmgr.h`.
@@ -18,7 +19,7 @@ pub const CALL_STARTS: c_int = 0;
 /// How `FmgrInfo` begins, in `fmgr.h`.
 #[repr(C)]
 pub struct Callee {
-    _address: Pointer,
+    pub(super) body: Body,
     pub id: u32,
 }
 

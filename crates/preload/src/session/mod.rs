@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use rustix::io::{Errno, Result};
 use silt_preload_protocol::{
-    ControlBlock, MESSAGE_BYTES_MAX, NewSession, Request, SessionSlot, Ticket, decode, descriptors,
-    monotonic_nanos,
+    Connection, ControlBlock, MESSAGE_BYTES_MAX, NewSession, Request, SessionSlot, Ticket, decode,
+    descriptors, monotonic_nanos,
 };
 
 pub use self::commits::Commit;
@@ -59,6 +59,8 @@ struct Session {
     has_unread_keys: bool,
     is_tenants: bool,
     refuses_superuser: bool,
+    /// Until the backend has authenticated its client.
+    connection: Option<Connection>,
     replies: Replies,
     term: TermGuard,
     pipeline: Pipeline,
@@ -112,10 +114,11 @@ impl Sessions {
             Ok((0, _)) | Err(_) => exit(),
             Ok(received) => received,
         };
-        let NewSession { slot, startup_packet, has_tls, is_tenants, refuses_superuser, address } =
+        let NewSession { slot, startup_packet, has_tls, is_tenants, refuses_superuser, connection } =
             decode(&message[..length]).ok_or(Errno::PROTO)?;
         let [client, channel] = <[OwnedFd; 2]>::try_from(descriptors).map_err(|_| Errno::MFILE)?;
         let slot = &self.control.sessions[slot as usize];
+        let address = connection.as_ref().map(|it| it.client_address);
         let pipeline = match startup_packet.is_empty() {
             true => Pipeline::before_startup_packet(),
             false => Pipeline::default(),
@@ -127,6 +130,7 @@ impl Sessions {
             has_unread_keys: has_tls,
             is_tenants,
             refuses_superuser,
+            connection,
             replies: Replies::default(),
             term: TermGuard::new(self.control.round_nanos_max.load(Relaxed)),
             pipeline,
@@ -143,6 +147,11 @@ impl Sessions {
         let session = current.as_mut()?;
         session.read_keys(&self.tls);
         session.channel.take()
+    }
+
+    /// What the gateway has said of the client's connection. The host's own sessions have none.
+    pub fn take_connection(&self) -> Option<Connection> {
+        lock(&self.current).as_mut()?.connection.take()
     }
 
     /// Whether the session is an operator's or the host's.

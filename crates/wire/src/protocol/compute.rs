@@ -217,6 +217,19 @@ pub struct SessionRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClientInfo {
     pub address: SocketAddr,
+    /// The address at which the client has reached the gateway. A gateway of 0.3 does not say.
+    pub server_address: Option<SocketAddr>,
+    /// `None` without TLS, and from a gateway of 0.3.
+    pub tls: Option<TlsInfo>,
+}
+
+/// What a client and its gateway have negotiated, by the names that OpenSSL gives it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TlsInfo {
+    pub version: String,
+    pub cipher: String,
+    /// The length of the cipher's key.
+    pub bits: u16,
 }
 
 /// A session that a host has admitted.

@@ -2,6 +2,7 @@
 
 mod certificates;
 pub(crate) mod drivers;
+mod identity;
 mod plain_roles;
 mod sessions;
 
