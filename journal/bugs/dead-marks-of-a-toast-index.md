@@ -7,13 +7,14 @@ After a clean stop, new values failed with "unexpected chunk number" until a vac
 
 **Mended for evictions:** [a patch keeps every mark](../lossless-patches.md).
 
-**Mended for clean stops.** Only a statement's own scan of a TOAST table marks entries whose chunks are still there. So the library notes whether any has named the schema `pg_toast`.
-If so, it lists all changed logged pages at the stop, and the host saves those with marks that the stored `pg_class` shows to be of TOAST indexes. It uses the record that saves a sequence, which 0.2 reads.
+**First mended for clean stops** by saving the marked pages of TOAST indexes, if any statement had named the schema `pg_toast`. That missed a scan through a view that an earlier compute had made,
+and shared catalogs. A crash, or a fork of a running branch, still lost the marks.
 
-**Not chosen.** Saving every page with marks would write whole primary keys at each stop. Flagging each file that gets a marked leaf would make nearly every stop read `pg_class`.
+**Fix.** Only a statement's own scan of a TOAST table marks entries whose chunks are still there. So the library hides TOAST indexes from the planner (`preload`, `postgres/toast.rs`), and no such mark is set.
+The saving of those pages is deleted. Pages that earlier releases saved keep their marks.
 
-**Cost.** A stop after such a statement waits for ingest, and reads the `pg_class` of each changed database.
+**Not chosen.** Saving every page with marks would write whole primary keys at each stop, and would not help after a crash.
 
-**Not covered.** A scan through a view that an earlier compute made, and shared catalogs. A crash, or a fork of a running branch, loses the marks as a crash of stock Postgres can.
+**Cost.** A superuser's query of a TOAST table reads the whole table. Planning looks up the kind of each indexed table in the catalog's cache.
 
-**Test.** `a_toast_index_keeps_its_dead_marks`.
+**Test.** `an_eviction_keeps_dead_marks_and_no_statement_sets_one_in_a_toast_index`.

@@ -6,8 +6,6 @@
 //! A stop that gave up would be a crash, so Postgres may take any time. Only a fence, lost storage or
 //! a kill cuts it short.
 
-use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::{Duration, Instant};
@@ -17,8 +15,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use silt_base::{Error, Result};
 use silt_log_client::Writer;
-use silt_postgres::RelationFile;
-use silt_postgres::directory::{RelationPath, StopLog, toast_indexes};
+use silt_postgres::directory::{RelationPath, StopLog};
 use silt_postgres::page::{PAGE_BYTES, Page};
 use silt_preload_protocol::{Leftover, PageSource};
 use tokio::task::spawn_blocking;
@@ -38,9 +35,6 @@ const STORAGE_PATIENCE: Duration = Duration::from_secs(20);
 const STORAGE_PATIENCE_FOR_UNLOGGED: Duration = Duration::from_secs(600);
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(250);
 const PAGE_SERVER_PATIENCE: Duration = Duration::from_secs(1);
-
-/// By the OID of their database.
-type ToastIndexes = HashMap<u32, HashSet<RelationFile>>;
 
 pub struct CleanStop<'a> {
     pub label: &'a str,
@@ -107,9 +101,7 @@ impl CleanStop<'_> {
     async fn append_leftovers(&self) -> Result<()> {
         let mut list = self.requests.next_leftovers().await;
         let mut log = self.requests.snapshot.stop_log(self.wal.end_at_shutdown()?);
-        let mut indexes = ToastIndexes::new();
         while !list.is_empty() {
-            self.drop_other_logged_pages(&mut list, &mut indexes).await;
             let pages = try_join_all(list.iter().map(|(path, it)| self.page_of(path, it))).await?;
             for ((path, leftover), page) in list.iter().zip(pages) {
                 add(&mut log, path, leftover, &page)?;
@@ -121,40 +113,11 @@ impl CleanStop<'_> {
         self.append(log.finish(self.are_indexes_sound)).await
     }
 
-    /// Keeps a [`Leftover::LoggedPage`] only if it is of a TOAST index. A crash loses those marks too,
-    /// so a catalog that cannot be read must not cost the rest of the stop.
-    async fn drop_other_logged_pages(
-        &self,
-        list: &mut Vec<(String, Leftover)>,
-        indexes: &mut ToastIndexes,
-    ) {
-        for (path, leftover) in std::mem::take(list) {
-            if let (Leftover::LoggedPage { .. }, Some(file)) =
-                (&leftover, RelationPath::parse(&path))
-            {
-                let database = file.relation.database;
-                if let Entry::Vacant(entry) = indexes.entry(database) {
-                    let found = toast_indexes(self.storage, self.wal.end(), database).await;
-                    entry.insert(found.unwrap_or_else(|error| {
-                        tracing::warn!(compute = self.label, %error, "cannot find its TOAST indexes");
-                        HashSet::new()
-                    }));
-                }
-                if !indexes[&database].contains(&file.relation) {
-                    continue;
-                }
-            }
-            list.push((path, leftover));
-        }
-    }
-
     /// Each key is read before its one record is made, so it does not matter if the floor rises.
     async fn page_of(&self, path: &str, leftover: &Leftover) -> Result<Box<Page>> {
         let (block, source) = match leftover {
             Leftover::UnloggedFile { .. } => (0, &PageSource::Zeros),
-            Leftover::UnloggedPage { block, source } | Leftover::LoggedPage { block, source } => {
-                (*block, source)
-            }
+            Leftover::UnloggedPage { block, source } => (*block, source),
             Leftover::OnlyPage(source) => (0, source),
         };
         let patience =
@@ -205,9 +168,6 @@ fn add(log: &mut StopLog, path: &str, leftover: &Leftover, page: &Page) -> Resul
         Leftover::UnloggedFile { blocks } => log.unlogged_file(file, blocks),
         Leftover::UnloggedPage { block, .. } => {
             log.unlogged_page(file.page_at(u64::from(block) * PAGE_BYTES as u64), page.clone());
-        }
-        Leftover::LoggedPage { block, .. } => {
-            log.toast_index_page(file.page_at(u64::from(block) * PAGE_BYTES as u64), page);
         }
         Leftover::OnlyPage(_) => log.logged_page(file.page_at(0), page.clone()),
     }

@@ -102,8 +102,6 @@ pub enum Leftover {
     UnloggedPage { block: u32, source: PageSource },
     /// A logged relation has just this page, which has changed. It may be a sequence.
     OnlyPage(PageSource),
-    /// A page of a longer one, which may be a TOAST index with new dead marks.
-    LoggedPage { block: u32, source: PageSource },
 }
 
 /// Where the host finds a page of a [`Leftover`].

@@ -27,6 +27,7 @@ pub mod secrets;
 pub mod standby;
 pub mod statements;
 pub mod system_identifier;
+pub mod toast;
 pub mod unlogged;
 pub mod wal_write;
 

@@ -8,7 +8,6 @@ pub(crate) mod path;
 pub(crate) mod settings;
 mod snapshot;
 mod stop_log;
-mod toast;
 mod unlogged;
 
 pub use self::boot::{Access, Boot, PostmasterConfig, SmallFile, fixed_directories, lay_pieces};
@@ -20,4 +19,3 @@ pub use self::settings::{ANSWER_DEFAULTS, is_minimum, superuser_options};
 pub use self::snapshot::{LOADED_DIRECTORIES_MAX, Listing, PagedFile, Snapshot};
 pub use self::stop_log::StopLog;
 pub(crate) use self::stop_log::prepare_unlogged_page;
-pub use self::toast::toast_indexes;

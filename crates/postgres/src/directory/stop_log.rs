@@ -1,5 +1,5 @@
-//! The WAL that saves what a clean shutdown leaves in Postgres's files only: unlogged relations, the
-//! exact values of sequences, and the dead marks of TOAST indexes.
+//! The WAL that saves what a clean shutdown leaves in Postgres's files only: unlogged relations, and the
+//! exact values of sequences.
 //!
 //! Any prefix of it is safe. A logged page is true by itself, since Postgres has gone. Unlogged
 //! relations stop counting before the first of their pages, and count again once the marker follows.
@@ -94,13 +94,6 @@ impl StopLog {
     pub fn logged_page(&mut self, id: PageId, mut page: Page) {
         if sequences::make_exact(id, &mut page) {
             self.push_page(id, &page);
-        }
-    }
-
-    /// Saves a page of a TOAST index if it has dead marks.
-    pub fn toast_index_page(&mut self, id: PageId, page: &Page) {
-        if super::toast::has_dead_marks(page) {
-            self.push_page(id, page);
         }
     }
 

@@ -100,6 +100,7 @@ interpose! { compute;
         super::statements::follow();
         super::extensions::follow();
         super::secrets::guard();
+        crate::postgres::toast::hide_indexes();
         parameters::allow(SetBy::Anyone);
         super::logins::check_expiry();
         Some(Ok(libc::dup3(compute.sessions.arrivals.as_raw_fd(), socket, libc::O_CLOEXEC).min(0)))

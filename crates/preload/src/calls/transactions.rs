@@ -21,9 +21,7 @@ const ABORT_SUB: c_int = 2;
 const PRE_COMMIT_SUB: c_int = 3;
 /// Of `ObjectAccessType`, in `objectaccess.h`.
 const POST_CREATE: c_int = 0;
-const NAMESPACE_SEARCH: c_int = 3;
 const FUNCTION_EXECUTE: c_int = 4;
-const PG_TOAST_NAMESPACE: u32 = 99;
 /// `pg_proc`, `pg_class` and `pg_subscription`. Postgres keeps counters for their objects.
 const COUNTED_CATALOGS: [u32; 3] = [1255, 1259, 6100];
 
@@ -136,8 +134,6 @@ unsafe extern "C" fn on_object(
         if id == standby::LAST_REPLAY_LSN && standby::is_standby() {
             standby::show_as_replayed(compute.control.shown_lsn.load(SeqCst));
         }
-    } else if (event, id) == (NAMESPACE_SEARCH, PG_TOAST_NAMESPACE) {
-        COMPUTE.get().inspect(|compute| compute.files.scratch.note_named_toast());
     } else if (event, column) == (POST_CREATE, 0)
         && COUNTED_CATALOGS.contains(&catalog)
         && COMPUTE.get().is_some_and(|compute| {

@@ -40,14 +40,6 @@ impl<H> Files<H> {
                     && let Some(source) = unsaved(&locked, file, 0)
                 {
                     report(&name, Leftover::OnlyPage(source));
-                } else if self.scratch.has_named_toast()
-                    && name.split('.').next() == Some(&relation)
-                {
-                    for block in 0..blocks {
-                        if let Some(source) = unsaved(&locked, file, block) {
-                            report(&name, Leftover::LoggedPage { block, source });
-                        }
-                    }
                 }
             }
         }

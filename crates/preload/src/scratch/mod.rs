@@ -52,8 +52,6 @@ shared_struct! {
         stuck_since: U64,
         /// Nonzero once a stop has passed the limit, after which its writes wait for no eviction.
         is_overdrawn: U32,
-        /// Nonzero once a statement has named a TOAST table. Only its scans leave marks that matter.
-        has_named_toast: U32,
         /// Each counts the writes to the pages that hash to it.
         write_counters: [U32; WRITE_COUNTERS],
     }
@@ -113,14 +111,6 @@ impl Scratch {
     /// Only the holder of Postgres's `WALWriteLock` calls this.
     pub fn note_flushed(&self, lsn: u64) {
         self.state.flushed_lsn.set(lsn);
-    }
-
-    pub fn note_named_toast(&self) {
-        self.state.has_named_toast.set(1);
-    }
-
-    pub fn has_named_toast(&self) -> bool {
-        self.state.has_named_toast.get() != 0
     }
 
     /// Zero once the file has been removed. Takes no lock, since Postgres asks for every query.

@@ -235,28 +235,35 @@ async fn unlogged_indexes_of_every_kind_keep_their_rows() {
 }
 
 #[tokio::test]
-async fn a_toast_index_keeps_its_dead_marks() {
+async fn an_eviction_keeps_dead_marks_and_no_statement_sets_one_in_a_toast_index() {
     let cluster = start("").await;
     let stage = Stage::new(&cluster, "shop").await;
     let load = "create extension pageinspect;
-        create table notes (body text) with (autovacuum_enabled = off);
+        create table notes (id int primary key, body text) with (autovacuum_enabled = off);
         alter table notes alter body set storage external;
-        insert into notes select repeat('x', 6000) from generate_series(1, 20)";
+        insert into notes select generate_series(1, 20), repeat('x', 6000)";
     stage.actor.execute(load).await;
     stage.actor.execute("delete from notes").await;
     let toast = "select reltoastrelid::regclass from pg_class where relname = 'notes'";
     let toast = stage.actor.value(toast).await;
-    let marks = format!("select dead_items from bt_page_stats('{toast}_index', 1)");
-    let scan = format!("select count(chunk_data) from {toast} where chunk_id > 0");
+    let marks = async |index: &str| {
+        stage.actor.number(&format!("select dead_items from bt_page_stats('{index}', 1)")).await
+    };
+    stage.actor.execute(&format!("create view chunks as table {toast}")).await;
     stage.actor.execute("set enable_seqscan = off; set enable_bitmapscan = off").await;
-    until("a scan has marked every chunk", async || {
-        stage.actor.execute(&scan).await;
-        stage.actor.number(&marks).await == 80
+    until("a scan has marked every row", async || {
+        stage.actor.execute("select count(body) from notes where id > 0").await;
+        marks("notes_pkey").await == 20
     })
     .await;
+    for table in [toast.as_str(), "chunks"] {
+        stage
+            .actor
+            .execute(&format!("select count(chunk_data) from {table} where chunk_id > 0"))
+            .await;
+        stage.actor.execute(&format!("select min(chunk_id) from {table}")).await;
+        assert_eq!(marks(&format!("{toast}_index")).await, 0, "a stop would lose these marks");
+    }
     stage.push_pages_out().await;
-    assert_eq!(stage.actor.number(&marks).await, 80, "an eviction has lost the marks");
-    cluster.silt("compute stop shop/main").await;
-    let after = Session::connect(&stage.url).await.number(&marks).await;
-    assert_eq!(after, 80, "a clean stop has lost the marks");
+    assert_eq!(marks("notes_pkey").await, 20, "an eviction has lost the marks");
 }
