@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use bytes::Buf;
 use silt_base::{Error, Result};
+use silt_wire::protocol::compute::CancelKey;
 use tokio::io::{AsyncRead, BufReader};
 use tokio::time::timeout;
 
-use crate::messages::{CancelKey, Message, malformed, tag};
+use crate::messages::{Message, malformed, tag};
 
 /// From 18 on, Postgres reports the whole search path.
 const GREETING_BYTES_MAX: usize = 1 << 20;

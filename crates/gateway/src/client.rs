@@ -8,7 +8,6 @@ use std::time::Duration;
 use bytes::BufMut;
 use silt_base::{Error, Result, waits};
 use silt_wire::protocol::compute::ClientInfo;
-use silt_wire::protocol::compute::SessionRequest;
 use silt_wire::protocol::control::Login;
 use silt_wire::security::{Identity, Stranger, fail_login};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -16,11 +15,11 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use crate::messages::{self, CancelKey, Message, Opening, SaslStep, Startup, malformed, send, tag};
+use crate::messages::{Message, Opening, SaslStep, Startup, malformed, send, tag};
 use crate::routing::{self, Credential};
 use crate::session::{Attached, take_place};
 use crate::tls::{Client, ClientStream, Negotiation, begins_with_handshake};
-use crate::{Gateway, METRICS, addressing, scram};
+use crate::{Gateway, METRICS, addressing, cancel, scram};
 
 /// A client has this long to prove its password.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -144,7 +143,7 @@ async fn log_in(gateway: &Gateway, socket: TcpStream) -> Option<(Client, Authent
                 Err(_) => Error::denied("the login took too long"),
             }
         }
-        Ok(Opening::Cancel(key)) => match cancel(gateway, key).await {
+        Ok(Opening::Cancel(key)) => match cancel::deliver(gateway, key).await {
             Ok(()) => {
                 hang_up(client, &[]).await;
                 return None;
@@ -309,14 +308,4 @@ async fn ask(client: &mut ClientStream, question: Message) -> Result<Message> {
     send(client, &question.encode()).await?;
     let answer = Message::read(client).await?;
     if answer.tag == tag::PASSWORD { Ok(answer) } else { Err(malformed()) }
-}
-
-/// As with Postgres, the client learns nothing, but the connection stays until the request is done.
-async fn cancel(gateway: &Gateway, key: CancelKey) -> Result<()> {
-    if let Some(placement) = gateway.cancel_keys.find(key) {
-        let request = SessionRequest { packet: messages::encode_cancel(key), ..Default::default() };
-        let mut backend = gateway.router.open(placement, &request).await?.stream;
-        let _ = timeout(LOGIN_TIMEOUT, backend.read_u8()).await;
-    }
-    Ok(())
 }

@@ -27,7 +27,7 @@ use silt_wire::transport::lanes::{LaneOptions, Lanes};
 use silt_wire::{Node, accept_patiently};
 use tokio_util::task::TaskTracker;
 
-use cancel::CancelKeys;
+use cancel::{CancelKeys, KeySearch};
 use drain::Runs;
 use routing::Router;
 
@@ -58,6 +58,7 @@ struct Gateway {
     tls: PublicTls,
     router: Router,
     cancel_keys: CancelKeys,
+    key_search: KeySearch,
     /// By tenant. Operators have as many again, so that they can always get in.
     sessions: FairShare<String>,
     operator_sessions: FairShare<String>,
@@ -71,6 +72,7 @@ struct Metrics {
     sessions: Gauge,
     refusals: Counter,
     relayed_twice: Counter,
+    cancel_searches: Counter,
     attach_seconds: Histogram,
 }
 
@@ -80,6 +82,11 @@ static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     relayed_twice: metrics::register(
         "gateway_sessions_relayed_twice",
         "Sessions whose compute was on another machine, so that its host relayed them too",
+        Counter::default(),
+    ),
+    cancel_searches: metrics::register(
+        "gateway_cancel_searches",
+        "Rounds in which all hosts were asked for the sessions of cancel requests",
         Counter::default(),
     ),
     attach_seconds: metrics::register(
@@ -106,6 +113,7 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
         tls,
         router: Router::new(node.clone(), options.remember_logins_for),
         cancel_keys: CancelKeys::default(),
+        key_search: KeySearch::new(node.clone()),
         sessions: FairShare::new(options.sessions_max),
         operator_sessions: FairShare::new(options.sessions_max),
         lanes: Lanes::separate(options.lanes),

@@ -2,6 +2,7 @@
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use silt_base::{Error, ErrorKind, Result};
+use silt_wire::protocol::compute::CancelKey;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Postgres's own limit on a startup packet.
@@ -23,15 +24,14 @@ pub mod tag {
     pub const READY: u8 = b'Z';
 }
 
-/// A backend's process id and secret, which a client quotes to cancel a query.
-pub type CancelKey = u64;
-
 /// The first packet of a connection.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Opening {
     Tls,
     Gss,
-    Cancel(CancelKey),
+    /// `None` for a key of another length, as protocol 3.2 allows. Every session falls back to 3.0,
+    /// so none has such a key.
+    Cancel(Option<CancelKey>),
     Startup(Startup),
 }
 
@@ -48,7 +48,7 @@ impl Opening {
         match body.try_get_u32().map_err(|_| malformed())? {
             TLS_CODE => Ok(Self::Tls),
             GSS_CODE => Ok(Self::Gss),
-            CANCEL_CODE => body.try_get_u64().map(Self::Cancel).map_err(|_| malformed()),
+            CANCEL_CODE => Ok(Self::Cancel(body[..].try_into().ok().map(CancelKey::from_be_bytes))),
             version if version >> 16 == MAJOR_VERSION => Ok(Self::Startup(Startup {
                 is_newer_version: version != VERSION,
                 parameters: parse_parameters(&body).ok_or_else(malformed)?,

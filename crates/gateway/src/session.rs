@@ -28,7 +28,7 @@ const HOST_SILENCE_MAX: Duration = Duration::from_secs(4);
 /// Or for this long, if another host answers. By then controllers would start the branch there.
 const HOST_SILENCE_WITH_ANOTHER: Duration = Duration::from_millis(2500);
 /// A run fails with its sessions, so a host that may only be starved gets longer.
-const HOST_SILENCE_IN_A_RUN: Duration = Duration::from_secs(5);
+pub const HOST_SILENCE_IN_A_RUN: Duration = Duration::from_secs(5);
 /// How long a stopping gateway still relays replies. The sessions that end first free their locks,
 /// and the statements that waited for those then commit.
 pub const LAST_REPLIES_PATIENCE: Duration = Duration::from_secs(1);

@@ -146,7 +146,7 @@ impl Directory {
         *self.unlisted.write() = unlisted;
     }
 
-    /// Only for showing to people.
+    /// Only a hint: a controller that has just started may not list every node.
     pub fn seems_removed(&self, node: NodeName) -> bool {
         self.unlisted.read().contains(&node)
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use silt_base::{Error, Result};
 use silt_postgres::image::IMPORTED_ADMIN_ROLE;
 use silt_tls_records::Keys;
-use silt_wire::protocol::compute::SessionRequest;
+use silt_wire::protocol::compute::{CancelKey, SessionRequest};
 use silt_wire::protocol::control::Login;
 use silt_wire::transport::handover::Inbox;
 use silt_wire::transport::lanes::{self, Lanes};
@@ -18,6 +18,7 @@ use tokio::net::UnixStream;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use super::cancel_keys::SessionKey;
 use super::roster::Entry;
 use crate::compute::Compute;
 use crate::postmaster::name_superuser;
@@ -29,14 +30,12 @@ const REPAIR_PATIENCE: Duration = Duration::from_secs(8);
 /// What a cancel request has in place of the protocol's version.
 const CANCEL_CODE: u32 = 80_877_102;
 
-/// A backend's process id, and then its secret.
-type CancelKey = u64;
-
 /// Answers the gateway, and starts the session. That outlives this call, which a stopping host drops.
 pub async fn attach(
     entry: &Entry,
     mut request: SessionRequest,
     mut gateway: Stream,
+    key: SessionKey,
     lanes: &Arc<Lanes>,
 ) -> Result<()> {
     let admitted = admit(entry, &request).await;
@@ -51,8 +50,10 @@ pub async fn attach(
     let Some(inbox) = inbox else {
         let abandoned = CancellationToken::new();
         let abandon = abandoned.clone().drop_guard();
+        let (note_key, abandoned) =
+            (move |sent: Vec<u8>| _ = key.set(&sent), abandoned.cancelled_owned());
         let mut backend =
-            session.connect(request.is_tenants, request.client, abandoned.cancelled_owned())?;
+            session.connect(request.is_tenants, request.client, note_key, abandoned)?;
         backend.write_all(&request.packet).await?;
         let (lanes, relay) = (lanes.clone(), relay(gateway, backend.into_std()?));
         tokio::spawn(async move {
@@ -72,9 +73,7 @@ pub async fn attach(
     let decode =
         || Keys::decode(&state).ok_or_else(|| Error::invalid("a session's keys are damaged"));
     let tls = (!state.is_empty()).then(decode).transpose()?;
-    let report_key = move |key: Vec<u8>| {
-        drop(key.first_chunk().map(|key| keys.send(&CancelKey::from_be_bytes(*key))));
-    };
+    let report_key = move |sent: Vec<u8>| drop(key.set(&sent).map(|key| keys.send(&key)));
     let abandoned = async move { drop(silence.receive().await) };
     let SessionRequest { packet: startup_packet, is_tenants, client: info, .. } = request;
     session.start(Client { socket, tls, startup_packet, is_tenants, info }, report_key, abandoned);

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use silt_base::{ComputeId, Error, Result, TenantId, TimelineId};
 use silt_consensus::ClaimHolder;
-use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec, ServerLog};
+use silt_wire::protocol::compute::{self, CancelKey, ComputeInfo, ComputeSpec, ServerLog};
 use silt_wire::{ComputeMode, Principal, Role};
 
 use super::Host;
@@ -57,6 +57,15 @@ impl compute::Service for Calls {
     async fn is_over(&self, caller: &Principal, id: ComputeId) -> Result<bool> {
         caller.require(&[Role::Gateway])?;
         Ok(!self.0.roster.lock().entries.contains_key(&id))
+    }
+
+    async fn find_sessions(
+        &self,
+        caller: &Principal,
+        keys: Vec<CancelKey>,
+    ) -> Result<Vec<(CancelKey, ComputeId)>> {
+        caller.require(&[Role::Gateway])?;
+        Ok(self.0.cancel_keys.find(&keys))
     }
 
     async fn cancel_start(&self, caller: &Principal, id: ComputeId) -> Result<Option<ComputeInfo>> {

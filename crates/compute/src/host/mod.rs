@@ -3,6 +3,7 @@
 mod admission;
 mod attach;
 mod calls;
+mod cancel_keys;
 mod credentials;
 mod displacement;
 mod drain;
@@ -32,6 +33,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::admission::Admission;
 use self::calls::Calls;
+use self::cancel_keys::CancelKeys;
 use self::roster::{Entry, Roster};
 use self::server_logs::ServerLogs;
 use crate::compute::{Compute, HostServices};
@@ -55,6 +57,7 @@ struct Host {
     node: Node,
     services: HostServices,
     roster: Mutex<Roster>,
+    cancel_keys: Arc<CancelKeys>,
     admission: Admission,
     lanes: Arc<Lanes>,
     server_logs: Arc<ServerLogs>,
@@ -104,6 +107,7 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
             statistics: Arc::new(statistics),
         },
         roster: Mutex::default(),
+        cancel_keys: Arc::default(),
         server_logs: ServerLogs::new(node.clone()),
         has_news: Notify::new(),
     });
@@ -152,7 +156,10 @@ impl Host {
         let wanted = timeout(GREETING_TIMEOUT, read_message(&mut stream)).await;
         let (id, Tagged(request)) = wanted.map_err(Error::unavailable)??;
         match principal.require(&[Role::Gateway]).and_then(|()| self.roster.lock().find(id)) {
-            Ok(entry) => attach::attach(&entry, request, stream, &self.lanes).await,
+            Ok(entry) => {
+                let key = self.cancel_keys.reserve(id);
+                attach::attach(&entry, request, stream, key, &self.lanes).await
+            }
             Err(error) => write_message(&mut stream, &Err::<(), _>(error)).await,
         }
     }

@@ -121,7 +121,7 @@ impl Sessions {
     /// A new backend, for the host's own questions.
     pub fn connect_host(self: &Arc<Self>) -> Result<Backend> {
         Ok(Backend {
-            socket: self.admit(Owner::Host)?.connect(false, None, std::future::pending())?,
+            socket: self.admit(Owner::Host)?.connect(false, None, drop, std::future::pending())?,
             version: self.postmaster.version,
         })
     }
@@ -158,12 +158,13 @@ impl Session {
         self,
         is_tenants: bool,
         info: Option<ClientInfo>,
+        on_cancel_key: impl Fn(Vec<u8>) + Send + Sync + 'static,
         abandoned: impl Future<Output = ()> + Send + 'static,
     ) -> Result<UnixStream> {
         let (ours, theirs) = requests::channel()?;
         let client =
             Client { socket: theirs, tls: None, startup_packet: Vec::new(), is_tenants, info };
-        self.start(client, drop, abandoned);
+        self.start(client, on_cancel_key, abandoned);
         Ok(ours)
     }
 

@@ -124,6 +124,9 @@ pub struct ServerLogLine {
     pub text: String,
 }
 
+/// A backend's process id and then its secret, which a client quotes to cancel a statement.
+pub type CancelKey = u64;
+
 crate::service! {
     Protocol { role: Role::Compute, number: 0 };
 
@@ -181,6 +184,9 @@ crate::service! {
 
     /// From a gateway: whether the compute is neither starting, running nor stopping here.
     fn is_over(id: ComputeId) -> bool;
+
+    /// From a gateway: those of the keys that an open session has, each with its compute.
+    fn find_sessions(keys: Vec<CancelKey>) -> Vec<(CancelKey, ComputeId)>;
 }
 
 /// A gateway's connection to one Postgres backend.

@@ -21,7 +21,7 @@ mod replicas;
 mod restarts;
 mod restored_catalog;
 mod retention;
-mod round_trips;
+pub(crate) mod round_trips;
 mod saved_records;
 mod single_failures;
 mod slips;

@@ -9,7 +9,10 @@ fn started(name: &str) -> CreateBranch {
 }
 
 /// The sum over all nodes of each of these metrics.
-async fn counts<const COUNT: usize>(cluster: &Cluster, names: [&str; COUNT]) -> [u64; COUNT] {
+pub(crate) async fn counts<const COUNT: usize>(
+    cluster: &Cluster,
+    names: [&str; COUNT],
+) -> [u64; COUNT] {
     let http = reqwest::Client::builder().no_proxy().danger_accept_invalid_certs(true);
     let (http, mut all) = (http.build().unwrap(), String::new());
     for node in cluster.json("status").await["nodes"].as_array().unwrap() {

@@ -1,5 +1,6 @@
 //! What users' clients make of a cluster's certificates, or of an operator's own.
 
+mod cancels;
 mod certificates;
 pub(crate) mod drivers;
 mod identity;

@@ -1,12 +1,11 @@
-//! Remembers which compute each session is on, since a cancel request names only its backend.
+//! Remembers which compute each of this gateway's sessions is on.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
 use parking_lot::Mutex;
+use silt_wire::protocol::compute::CancelKey;
 use silt_wire::protocol::control::Placement;
-
-use crate::messages::CancelKey;
 
 /// One entry for each open session.
 #[derive(Default)]
