@@ -269,7 +269,7 @@ impl log::Service for Calls {
         running_as(&self.server.confirmed, member).await?;
         if boot.is_some_and(|boot| boot != self.server.node.boot()) {
             return Err(Error::conflict(format_args!(
-                "{} has started again since this request was made; check its disk, and vouch anew",
+                "{} has started again since the start that this vouch is for; check its disk, and vouch anew",
                 member.node
             )));
         }

@@ -1,12 +1,17 @@
 //! One method for each operation of the API.
 
+use std::time::Duration;
+
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use silt_base::{Lsn, NodeName, Result};
+use silt_base::{Error, Lsn, NodeName, Result};
 
 use super::{Client, LONG_ATTEMPT_TIMEOUT};
 use crate::types::*;
+
+/// About as long as an operator takes from checking a disk to vouching for it.
+const START_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn nothing(request: RequestBuilder) -> RequestBuilder {
     request
@@ -45,8 +50,22 @@ impl Client {
     }
 
     /// Says that an acceptor's disk is no old copy, so that it counts without hearing its peers.
-    pub async fn vouch_for_node(&self, node: &str) -> Result<Node> {
-        self.call(Method::POST, &["nodes", node, "vouch"], nothing).await
+    ///
+    /// The word is about one `start`, by default the present one. The request for that is neither
+    /// repeated nor awaited for long, since a later start may be on an old copy.
+    pub async fn vouch_for_node(&self, node: &str, start: Option<String>) -> Result<Node> {
+        let start = match start {
+            None => {
+                let once = self.retrying_for(Duration::ZERO);
+                let nodes = tokio::time::timeout(START_LOOKUP_TIMEOUT, once.nodes()).await;
+                let nodes = nodes.map_err(|_| Error::unavailable("no controller answers"))??;
+                let listed = nodes.into_iter().find(|it| it.name.as_str() == node);
+                let unknown = || Error::not_found(format_args!("there is no acceptor {node}"));
+                listed.ok_or_else(unknown)?.start
+            }
+            named => named,
+        };
+        self.call(Method::POST, &["nodes", node, "vouch"], json(&Vouch { start })).await
     }
 
     /// Says that the run `boot` of a compute host has ended, which frees its disposable forks.

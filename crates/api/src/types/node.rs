@@ -57,6 +57,9 @@ pub struct Node {
     pub name: NodeName,
     pub role: NodeRole,
     pub state: NodeState,
+    /// Names the last start of its process that the controller has heard.
+    #[serde(default)]
+    pub start: Option<String>,
     /// Why it is unhealthy.
     #[serde(default)]
     pub problem: Option<String>,
@@ -73,6 +76,17 @@ pub struct Node {
     pub address: String,
     /// The figures of its last heartbeat, such as `disk_bytes` or `computes`.
     pub load: std::collections::BTreeMap<String, u64>,
+}
+
+/// Says that an acceptor's disk is no old copy.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Vouch {
+    /// The node's `start` when its disk was checked. The request fails if it has started again since.
+    /// Without this, it covers whichever start runs when it first reaches a controller.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(pattern = "^[0-9a-fA-F]{1,32}$")]
+    pub start: Option<String>,
 }
 
 /// What vouches for the gateways.

@@ -75,8 +75,9 @@ impl Roster {
             format!(
                 "{name} may have started on an old copy of a disk, and must first catch up with {}. \
                  Bring that back; or if it is lost and {name} was not restored from a snapshot or \
-                 a backup, run `silt node vouch {name}`",
-                Vec::from_iter(awaited.iter().map(describe)).join(" and ")
+                 a backup, run `silt node vouch {name} --start {}`",
+                Vec::from_iter(awaited.iter().map(describe)).join(" and "),
+                acceptor.row.boot
             )
         })
     }

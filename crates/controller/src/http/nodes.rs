@@ -7,7 +7,7 @@ use axum::extract::State;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use serde::Deserialize;
-use silt_api::{DeclareOff, Done, Node, NodeRole, NodeState, Nodes};
+use silt_api::{DeclareOff, Done, Node, NodeRole, NodeState, Nodes, Vouch};
 use silt_base::{Error, Member, NodeName, Result};
 use silt_wire::Role;
 use silt_wire::health::{Check, Severity, Symptom};
@@ -78,20 +78,20 @@ async fn resume_node(
 ///
 /// If that is untrue, commits that only it and a lost peer had are lost, and pages may be wrong.
 #[utoipa::path(post, path = "/v1/nodes/{node}/vouch", tag = "nodes", params(Named),
-    responses((status = OK, body = Node)))]
+    request_body = Vouch, responses((status = OK, body = Node)))]
 async fn vouch_for_node(
     State(controller): State<Shared>,
     Operator(call): Operator,
     Path(named): Path<Named>,
-    _: Body<NoFields>,
+    Body(vouch): Body<Vouch>,
 ) -> Reply<Node> {
     let name = named.node.parse()?;
     let node = controller.nodes.roster().get(name).cloned();
     let Some((member, node)) = node.and_then(|node| Some((node.row.member()?, node))) else {
         return Err(Error::not_found(format_args!("there is no acceptor {name}")).into());
     };
-    // The operator's word is about the start that runs now. A later one may be on an old copy.
-    let (request, boot) = (call.request, node.row.boot);
+    // The operator's word is about one start. A later one may be on an old copy, and refuses it.
+    let (request, boot) = (call.request, vouch.start.map_or(Ok(node.row.boot), |it| it.parse())?);
     let record = controller.rows.transact(|transaction| async move {
         if let Some(receipt) = Receipt::find(&transaction, request).await? {
             return receipt.made.unwrap_or_default().parse();
@@ -262,12 +262,13 @@ async fn show(controller: &Shared, node: Known) -> Result<Node> {
         let count = tokio::time::timeout(CATALOG_PATIENCE, count).await.ok().and_then(Result::ok);
         load.extend(count.map(|count| (silt_api::MIGRATIONS_PENDING.into(), count as u64)));
     }
-    let crate::rows::Node { name, zone, address, .. } = node.row;
+    let crate::rows::Node { name, zone, address, boot, .. } = node.row;
     let protection = node.status.protection;
     Ok(Node {
         name,
         role,
         state,
+        start: Some(boot.to_string()),
         problem,
         storage_faults,
         waiting,

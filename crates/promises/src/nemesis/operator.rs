@@ -34,7 +34,7 @@ pub async fn stand_by(cluster: &Cluster) -> Result<Infallible> {
             for (node, covered) in &mut vouched {
                 let reboots = *node.reboots.lock();
                 // It may be struck just now, and the next turn tries again.
-                if reboots > *covered && api.vouch_for_node(&node.name).await.is_ok() {
+                if reboots > *covered && api.vouch_for_node(&node.name, None).await.is_ok() {
                     *covered = reboots;
                     eprintln!("the operator vouches for {}", node.name);
                 }

@@ -92,6 +92,7 @@ struct NodeStatus {
     name: NodeName,
     role: String,
     state: String,
+    start: Option<String>,
     problem: Option<String>,
     storage_faults: Vec<String>,
     waiting: Option<String>,
@@ -113,6 +114,7 @@ impl NodeStatus {
             name,
             role,
             state,
+            start: node.start,
             problem,
             storage_faults: node.storage_faults,
             waiting,
@@ -137,6 +139,7 @@ impl NodeStatus {
         };
         let state = state.to_owned();
         let storage_faults = listed.iter().flat_map(|it| it.storage_faults.clone()).collect();
+        let start = listed.as_ref().and_then(|it| it.start.clone());
         let (problem, waiting, protection, zone, address, load) = listed
             .map(|it| (it.problem, it.waiting, it.protection, it.zone, it.address, it.load))
             .unwrap_or_default();
@@ -144,6 +147,7 @@ impl NodeStatus {
             name: node.name,
             role: node.role.to_string(),
             state,
+            start,
             problem,
             storage_faults,
             waiting,

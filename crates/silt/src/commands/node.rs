@@ -35,7 +35,13 @@ pub enum Command {
     /// After its machine restarts, an acceptor counts only once it has caught up with the other
     /// acceptors of a branch. Vouch for it only if its disk was not restored from a snapshot or a
     /// backup. If it was, commits are lost and pages may be wrong: stop it and use `silt rescue`
-    Vouch { name: NodeName },
+    Vouch {
+        name: NodeName,
+        /// The start whose disk you have checked, as `silt status` names it; a later one refuses
+        /// [default: the one that runs now]
+        #[arg(long, value_name = "ID")]
+        start: Option<String>,
+    },
     /// Say that a compute host's machine is off, to free the disposable forks that 0.2 ran there
     ///
     /// If it is only frozen, their sessions can get stale answers just after it thaws
@@ -66,8 +72,8 @@ impl Command {
                 let node = context.client()?.resume_node(name.as_str()).await?;
                 context.output.show(&node, format_args!("{name} is {}.", node.state))
             }
-            Self::Vouch { name } => {
-                let node = context.client()?.vouch_for_node(name.as_str()).await?;
+            Self::Vouch { name, start } => {
+                let node = context.client()?.vouch_for_node(name.as_str(), start).await?;
                 context.output.show(&node, format_args!("{name} counts again, on your word."))
             }
             Self::DeclareOff { name, boot } => {

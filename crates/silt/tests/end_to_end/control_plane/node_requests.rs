@@ -2,7 +2,7 @@
 
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
-use silt_testkit::{Cluster, until};
+use silt_testkit::{Cluster, PATIENCE, until};
 
 use super::Shop;
 
@@ -28,6 +28,25 @@ async fn a_repeated_vouch_does_not_cover_a_later_start() {
     until("it answers", async || !vouch().await.is_server_error()).await;
     assert_eq!((vouch().await, vouches()), (StatusCode::CONFLICT, before));
     cluster.silt("node vouch acceptor-1").await;
+}
+
+#[tokio::test]
+async fn a_vouch_that_reached_no_controller_does_not_cover_a_later_start() {
+    let cluster = Cluster::start_embedded().await;
+    let api = cluster.api().await.retrying_for(PATIENCE);
+    let nodes = api.nodes().await.unwrap();
+    let checked = nodes.into_iter().find(|it| it.name.as_str() == "acceptor-1").unwrap().start;
+    cluster.kill_node("controller-1").await;
+    let restart = async {
+        cluster.kill_node("acceptor-1").await;
+        cluster.silt("up --detach").await;
+    };
+    let vouch = |start| api.vouch_for_node("acceptor-1", start);
+    let (named, unnamed, ()) = tokio::join!(vouch(checked), vouch(None), restart);
+    let refusal = named.unwrap_err().to_string();
+    assert!(refusal.contains("has started again"), "{refusal}");
+    assert!(unnamed.unwrap_err().is_retryable());
+    assert!(!cluster.log_of("acceptor-1").contains("an operator vouches"));
 }
 
 #[tokio::test]

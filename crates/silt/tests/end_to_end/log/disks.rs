@@ -331,9 +331,13 @@ async fn a_reboot_beside_a_lost_disk_is_explained_wherever_one_looks() {
     }
     cluster.try_silt("branch delete shop/fork").await.failure();
 
-    let advice = "must first catch up with the former disk of acceptor-3. Bring that back; or if it \
-                  is lost and acceptor-1 was not restored from a snapshot or a backup, run \
-                  `silt node vouch acceptor-1`";
+    let nodes = cluster.api().await.nodes().await.unwrap();
+    let start = nodes.into_iter().find(|it| it.name.as_str() == "acceptor-1").unwrap().start;
+    let vouch = format!("node vouch acceptor-1 --start {}", start.unwrap());
+    let advice = &format!(
+        "must first catch up with the former disk of acceptor-3. Bring that back; or if it is lost \
+         and acceptor-1 was not restored from a snapshot or a backup, run `silt {vouch}`"
+    );
     for command in ["status", "rescue"] {
         until("it says why", async || cluster.silt(command).await.contains(advice)).await;
     }
@@ -342,7 +346,7 @@ async fn a_reboot_beside_a_lost_disk_is_explained_wherever_one_looks() {
     })
     .await;
 
-    cluster.silt("node vouch acceptor-1").await;
+    cluster.silt(&vouch).await;
     until("nothing waits", async || !cluster.silt("status").await.contains("branches wait")).await;
     ledger.check(&cluster).await;
 }
