@@ -6,6 +6,7 @@
 
 use silt_base::{Generation, Membership, planted};
 
+use crate::TimelineState;
 use crate::quorum::{self, Statuses};
 
 /// More than one catalog gives out to one timeline or shard. Its multiples are kept for recoveries.
@@ -43,15 +44,23 @@ pub enum Finding {
 ///
 /// A change ends with other members only after a quorum has taken its joint membership. So once a
 /// quorum of a membership shows no newer one, every commit is on a majority of one of its lists.
+///
+/// A deleted timeline has no commits to lose, so for that a majority may include suspect disks. They
+/// may be waiting to hear a disk that the lost catalog had long replaced in all other timelines.
 pub fn recover(known: &Membership, shown: &Statuses, floor: Generation) -> Finding {
     if planted::is_on("old-catalog-reuses-generations") && !known.members.is_empty() {
         return Finding::Found(known.clone());
     }
     let all = [known].into_iter().chain(shown.values().map(|status| &*status.membership));
     let newest = all.filter(|it| !it.members.is_empty()).max_by_key(|it| it.generation);
+    let is_deleted = shown.values().any(|status| status.timeline_state == TimelineState::Deleted);
+    let is_proven = |newest: &Membership| match is_deleted {
+        true => newest.is_quorum(|member| shown.contains_key(member)),
+        false => quorum::is_reached(newest, shown, |_| true),
+    };
     match newest.cloned() {
         None => Finding::Unheard,
-        Some(newest) if quorum::is_reached(&newest, shown, |_| true) => {
+        Some(newest) if is_proven(&newest) => {
             Finding::Found(Membership { generation: skip_past(newest.generation, floor), ..newest })
         }
         Some(newest) => Finding::Unproven(newest),

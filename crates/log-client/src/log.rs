@@ -170,6 +170,20 @@ impl Log {
         self.end_after(Goal::HandOver).await
     }
 
+    /// Takes the place of a [`Self::hand_over`] that has found the timeline deleted. A tombstone on
+    /// most successors is all that is left to keep, and that holds even on a suspect disk.
+    pub async fn hand_over_tombstone(&self) -> Result<()> {
+        let Some(membership) = self.membership() else { return Ok(()) };
+        let staying = membership.successors.as_ref().unwrap_or(&membership.members);
+        let replies = self.ask_each(staying.clone(), &membership, Action::Delete);
+        let replies: Vec<_> = replies.collect().await;
+        let done = replies.iter().flatten().filter(|reply| reply.outcome == Outcome::Done);
+        match 2 * done.count() > staying.len() {
+            true => Ok(()),
+            false => Err(Error::unavailable("too few acceptors take a deleted log's tombstone")),
+        }
+    }
+
     /// Delivers the membership to those that answer, and to `former` members. Those then ask for
     /// an upload, and drop their WAL after it.
     pub async fn announce(&self, former: &[Member]) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use silt_base::{Error, Member, Membership, Result, planted};
+use silt_base::{Error, ErrorKind, Member, Membership, Result, planted};
 use silt_consensus::UnsavedCommits;
 use silt_consensus::old_catalog::is_recovered;
 use silt_consensus::reconfiguration::{HandOver, Step, next_step};
@@ -305,9 +305,16 @@ impl Memberships {
             }
         };
         let hand_over = async {
+            let head = match log.hand_over().await {
+                // If a lost catalog has purged it, no reclaim will come to free its seats.
+                Err(error) if error.kind() == ErrorKind::NotFound => {
+                    return log.hand_over_tombstone().await;
+                }
+                head => head?,
+            };
             // The successors will not know of them, so a fork would have to wait for the host.
             // The move may be what the writer needs to save anything, so a failure does not stop it.
-            if log.hand_over().await?.unsaved == UnsavedCommits::Announced {
+            if head.unsaved == UnsavedCommits::Announced {
                 Box::pin(self.computes.try_to_save_commits(timeline.id)).await;
             }
             // The successors have only copies of the WAL so far, which tell nothing of its dates.

@@ -11,6 +11,7 @@ mod members;
 mod neighbours;
 mod overlapping_flushes;
 mod places;
+mod purged;
 mod reboots;
 pub mod rescue;
 mod rescued_times;

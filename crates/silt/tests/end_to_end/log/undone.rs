@@ -32,7 +32,7 @@ async fn cluster_with_later_acceptors(are_of_release_0_2: bool) -> Cluster {
     cluster
 }
 
-async fn back_up(cluster: &Cluster) {
+pub(super) async fn back_up(cluster: &Cluster) {
     cluster.silt("down").await;
     fs::create_dir(cluster.dir().join("backup")).unwrap();
     let mut copy = Command::new("cp");
@@ -44,6 +44,16 @@ fn put_back(cluster: &Cluster, parts: &[&str]) {
         fs::remove_dir_all(cluster.dir().join(part)).unwrap();
         fs::rename(cluster.dir().join("backup").join(part), cluster.dir().join(part)).unwrap();
     }
+}
+
+/// Starts a stopped cluster with only its catalog put back.
+pub(super) async fn accept_old_catalog(cluster: &Cluster) {
+    put_back(cluster, &["controller-1"]);
+    let refusal = cluster.try_silt("node start controller-1").await.stderr;
+    let (mut start, lost) =
+        (cluster.command("node start controller-1"), refusal.split_whitespace().last());
+    run(start.env("SILT_LOST_CATALOG_EDITION", lost.unwrap())).await.success();
+    cluster.silt("up --detach").await;
 }
 
 fn given_up(cluster: &Cluster) -> Vec<&'static str> {
@@ -70,12 +80,7 @@ async fn check_restore(are_of_release_0_2: bool) {
 
 async fn check_old_catalog(are_of_release_0_2: bool) {
     let cluster = cluster_with_later_acceptors(are_of_release_0_2).await;
-    put_back(&cluster, &["controller-1"]);
-    let refusal = cluster.try_silt("node start controller-1").await.stderr;
-    let (mut start, lost) =
-        (cluster.command("node start controller-1"), refusal.split_whitespace().last());
-    run(start.env("SILT_LOST_CATALOG_EDITION", lost.unwrap())).await.success();
-    cluster.silt("up --detach").await;
+    accept_old_catalog(&cluster).await;
     until("its WAL is found", async || cluster.api().await.lsn("shop", "main").await.is_ok()).await;
     assert_eq!(cluster.connect("shop/main").await.rows(NOTES).await, ["first", "later"]);
     assert_eq!(given_up(&cluster), [""; 0]);
