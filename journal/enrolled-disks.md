@@ -12,6 +12,8 @@ After the loss of the catalog alone, it may have the only copy of saved commits.
 
 While neither answers, a disk deals only with peers that hold a mark of it. A single word from any peer would not do: two later acceptors vouch for each other.
 
+A disk that was removed and rejoins [enrols a second time](bugs/rejoined-acceptor-voided-a-restored-cluster.md), since a backup from between the two knows it and has no copy of it.
+
 Release 0.2 ignores the object and the file, so they need no cluster version.
 
 ## What it cannot tell

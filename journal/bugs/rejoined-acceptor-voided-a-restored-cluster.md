@@ -8,11 +8,23 @@
 
 **Fix.** A removal retires the disk, by raising its mark in the catalog as far as it goes. If it comes back, it is set aside in `given-up`, and the node rejoins as a new member, which no earlier backup knows.
 
-**Not chosen.** Deleting the object and the mark leaves the peers' marks, on which they would deal with it before a controller had judged it.
+Some disks must not be retired: if the catalog's witnesses have not been heard or it has ever accepted a loss, since a rescue may need WAL that it does not know of, and if
+[a fork of a rescued branch waits for the disk](removal-retired-the-last-disks.md). With those the fault still showed. Now the catalog records such a removal under a random number. If the disk comes back,
+it [enrols anew](../enrolled-disks.md) under that number, and from then on neither its earlier object nor a mark from before proves that it belongs. A restore of the whole cluster undoes the new object,
+so the disk is given up before it shows a mark. The loss of the catalog alone does not, so the disk keeps its WAL.
 
-**Cost.** A removed acceptor that rejoins counts as a disk given up, and leaves that directory to delete.
+| Not chosen | Why not |
+|---|---|
+| Delete the object and the mark | The peers' marks remain, on which they would deal with it before a controller had judged it |
+| Retire spared disks at `silt catalog release`, and until then let them in only for a rescue | An old catalog cannot know whether a rescue needs the disk, and one that was let in could still void a restore |
+| Enrol anew at every start | Acceptors that keep their disks while the catalog and object storage go back would all give them up |
 
-**Left open.** Nothing is retired by a controller of 0.2, by a catalog whose witnesses have not been heard, or by one that has ever accepted a loss. The last two may not know of WAL on the disk that a rescue needs.
-Nor is a disk that [a fork of a rescued branch waits for](removal-retired-the-last-disks.md).
+**Wrong guess.** It seemed enough that a rejoined disk counts no peer as an acquaintance. But it showed its marks to any peer that said that it knew the disk, without asking that rule again. The test's start without a controller found this.
 
-**Test.** `log::undone::a_disk_that_was_removed_before_the_backup_and_rejoined_spoils_no_restore`.
+**Cost.** A retired disk that rejoins counts as a disk given up, and leaves that directory to delete. Each start of an acceptor makes one more call to a controller, which nothing waits for.
+A disk that has enrolled anew cannot start on its peers' word alone: it needs a controller or object storage.
+
+**Left open.** A disk that a controller of 0.2 or 0.3 removed without retiring it has no such record. Nor does a disk learn of its removal if it runs beside its peers without ever reaching a controller, or, unless it was retired, object storage.
+
+**Tests.** In `log::undone`: `a_disk_that_was_removed_before_the_backup_and_rejoined_spoils_no_restore`, `a_removed_disk_that_rejoined_with_its_wal_spoils_no_restore`
+and `a_removed_disk_that_rejoined_is_kept_by_a_catalog_from_before_that`.

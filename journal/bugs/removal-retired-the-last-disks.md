@@ -8,9 +8,9 @@
 
 **Fix.** A member of a written-off timeline is not retired while anything pins that timeline beyond the WAL that was kept.
 
-**Not chosen.** Sparing every member of a written-off timeline: such a row lasts as long as its branch, and a spared disk can spoil a restore of the whole cluster.
+**Not chosen.** Sparing every member of a written-off timeline: such a row lasts as long as its branch, and a spared disk could then spoil a restore of the whole cluster.
 
-**Cost.** While such a pin exists, a removal reads the rows of all timelines, and the disks that it spares fall under that known issue.
+**Cost.** While such a pin exists, a removal reads the rows of all timelines. A disk that it spares must enrol anew when it returns.
 
 **Left.** A disk that was retired already stays so. Its WAL is in `given-up`.
 

@@ -6,6 +6,10 @@
 //!
 //! So a disk *enrols*: it puts an object under its name, and then notes on itself that it has. A used
 //! disk takes part in nothing until it is found to belong.
+//!
+//! A disk that was removed before a backup is in the backup's catalog and object storage, but nobody
+//! has a copy of it to put back. So if it rejoins it enrols anew, under its [`Removal`], and no trace
+//! from before that counts for it any more.
 
 use serde::{Deserialize, Serialize};
 use silt_base::planted;
@@ -19,6 +23,10 @@ pub enum DiskPast {
     HasTimelines,
     Enrolled,
 }
+
+/// Names one removal of a disk from the cluster. It is random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal(pub u64);
 
 /// What the cluster has of one disk.
 #[derive(Clone, Copy, Debug)]

@@ -8,7 +8,7 @@ use silt_base::{
     BootId, ComputeId, Error, Generation, Lineage, Lsn, Member, Membership, MountedPath, NodeName,
     Result, Shard, TenantId, TimelineId,
 };
-use silt_consensus::enrolment::DiskPast;
+use silt_consensus::enrolment::{DiskPast, Removal};
 use silt_wire::protocol::compute::ServerLog;
 use silt_wire::protocol::control::{
     ComputeAdvice, Heartbeat, HeartbeatReply, LogAdvice, LogReport, Login, Lookup, Password,
@@ -93,9 +93,20 @@ impl Service for Controller {
         self.nodes.register_disk(&Volume { member, directory }).await
     }
 
-    async fn judge_disk(&self, caller: &Principal, member: Member, past: DiskPast) -> Result<bool> {
+    async fn judge_disk(
+        &self,
+        caller: &Principal,
+        member: Member,
+        past: DiskPast,
+        rejoined_after: Option<Removal>,
+    ) -> Result<bool> {
         caller.require(&[Role::Acceptor])?;
-        self.history.search.judge_disk(member, past).await
+        self.history.search.judge_disk(member, past, rejoined_after).await
+    }
+
+    async fn readmit_disk(&self, caller: &Principal, member: Member) -> Result<Option<Removal>> {
+        caller.require(&[Role::Acceptor])?;
+        self.history.search.readmit_disk(member).await
     }
 
     async fn report_logs(

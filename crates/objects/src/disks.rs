@@ -2,6 +2,7 @@
 //!
 //! They go back with a restore of the whole cluster, and not with the loss of its catalog.
 //! A disk that an operator has vouched for has a second one, with the sequence that it had then.
+//! One that was removed and has rejoined has another, which names that removal by its number.
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -16,13 +17,19 @@ fn path_of(disk: Member) -> Path {
     Path::from(format!("{FOLDER}/{}.{}", disk.node, disk.incarnation))
 }
 
-pub async fn enrol(objects: &Objects, disk: Member) -> Result<()> {
-    objects.put(&path_of(disk), "".into()).await.map(drop).map_err(classify)
+fn enrolment_path_of(disk: Member, removal: Option<u64>) -> Path {
+    let after = removal.map(|number| format!(".after-{number}")).unwrap_or_default();
+    Path::from(format!("{}{after}", path_of(disk)))
+}
+
+/// `removal` is the last after which the disk has rejoined, if there is one.
+pub async fn enrol(objects: &Objects, disk: Member, removal: Option<u64>) -> Result<()> {
+    objects.put(&enrolment_path_of(disk, removal), "".into()).await.map(drop).map_err(classify)
 }
 
 /// If so, its object is durable.
-pub async fn is_enrolled(objects: &Objects, disk: Member) -> Result<bool> {
-    match make_durable(objects, &path_of(disk)).await {
+pub async fn is_enrolled(objects: &Objects, disk: Member, removal: Option<u64>) -> Result<bool> {
+    match make_durable(objects, &enrolment_path_of(disk, removal)).await {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
         found => found.map(|()| true),
     }

@@ -207,7 +207,7 @@ impl BackgroundTasks {
                 if is_durable {
                     self.engine.store.rule_out_a_vouch();
                 }
-                if known == ONLY_ASK {
+                if known == ONLY_ASK || self.engine.store.standing.rejoined_after().is_some() {
                     return self.ask_if_disk_belongs().await;
                 }
                 self.engine.store.standing.note_belonging();
@@ -243,11 +243,11 @@ impl BackgroundTasks {
         let client = log::Client::new(self.node.dialer(), peer).with_timeout(PEER_TIMEOUT);
         let store = &self.engine.store;
         let show = async {
-            if !store.standing.shares_history_with(peer) {
-                if !client.knows_disk(self.me()).await? {
-                    return Err(Error::unavailable("it may be of another history"));
-                }
+            if !store.standing.shares_history_with(peer) && client.knows_disk(self.me()).await? {
                 store.standing.note_acquaintance(peer);
+            }
+            if !store.standing.shares_history_with(peer) {
+                return Err(Error::unavailable("it may be of another history"));
             }
             let marks = store.witnessed(peer);
             if marks.is_empty() { Ok(()) } else { client.show_marks(marks).await }

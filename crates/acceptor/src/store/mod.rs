@@ -185,7 +185,7 @@ impl Store {
         let mut store = Self {
             clock: StampClock::default(),
             catalog_witness,
-            standing: Standing::default(),
+            standing: Standing::of(&*disk)?,
             me,
             key,
             is_new,

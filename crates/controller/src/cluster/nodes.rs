@@ -177,6 +177,7 @@ impl Nodes {
     /// Also retires an acceptor's disk, which gives itself up if it comes back. Otherwise it could
     /// rejoin after a backup that lacks it, and pass for a disk of the restored cluster. A catalog
     /// that may be old, or once was, retires none: a rescue may need WAL that it knows nothing of.
+    /// A disk that is not retired may rejoin with its WAL, and must then enrol anew.
     pub async fn remove(
         &self,
         name: NodeName,
@@ -189,12 +190,16 @@ impl Nodes {
             if record_if_new(&transaction, request, "node.remove", name).await? {
                 allowed.clone()?;
                 let row = transaction.get(&rows::Node::at(name)).await?;
-                if let Some(member) = row.and_then(|row| row.member())
-                    && is_catalog_current
-                    && transaction.get(&rows::Key::<rows::LostEdition>::all()).await?.is_none()
-                    && !self.is_needed(member).await?
-                {
-                    transaction.put(&rows::DiskWatermark { member, sequence: u64::MAX });
+                if let Some(member) = row.and_then(|row| row.member()) {
+                    let is_needless = is_catalog_current
+                        && transaction.get(&Key::<rows::LostEdition>::all()).await?.is_none()
+                        && !self.is_needed(member).await?;
+                    match is_needless {
+                        true => {
+                            transaction.put(&rows::DiskWatermark { member, sequence: u64::MAX })
+                        }
+                        false => transaction.put(&rows::RemovedDisk::new(member)),
+                    }
                 }
                 transaction.delete(rows::Node::at(name));
                 transaction.delete(Volume::at(name));

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
 use silt_base::{BootId, ClusterVersion, Incarnation, Member, MountedPath, NodeName};
+use silt_consensus::enrolment::Removal;
 use silt_wire::Role;
 use silt_wire::protocol::control::Heartbeat;
 
@@ -91,6 +92,33 @@ impl DiskWatermark {
 
 impl Row for DiskWatermark {
     const TABLE: &str = "mark";
+
+    fn key(&self) -> Key<Self> {
+        Self::at(self.member)
+    }
+}
+
+/// The last removal of an acceptor's disk that was not retired. See [`silt_consensus::enrolment`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RemovedDisk {
+    pub member: Member,
+    pub removal: Removal,
+    /// Whether the disk has rejoined since. Object storage has its new enrolment by then.
+    pub is_back: bool,
+}
+
+impl RemovedDisk {
+    pub fn new(member: Member) -> Self {
+        Self { member, removal: Removal(rand::random()), is_back: false }
+    }
+
+    pub fn at(member: Member) -> Key<Self> {
+        Key::new(format_args!("{}/{}", member.node, member.incarnation))
+    }
+}
+
+impl Row for RemovedDisk {
+    const TABLE: &str = "removed-disk";
 
     fn key(&self) -> Key<Self> {
         Self::at(self.member)

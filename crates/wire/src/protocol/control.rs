@@ -14,7 +14,7 @@ use silt_base::{
     Member, Membership, MountedPath, NodeName, Place, PostgresVersion, Result, Shard, TenantId,
     TimelineId, checksum,
 };
-use silt_consensus::enrolment::DiskPast;
+use silt_consensus::enrolment::{DiskPast, Removal};
 
 use super::compute::ServerLog;
 use super::pages::Routes;
@@ -339,5 +339,9 @@ crate::service! {
 
     /// From a starting acceptor: whether its disk is of the cluster's present history, and not of one
     /// that a restore has undone. It records nothing.
-    fn judge_disk(member: Member, past: DiskPast) -> bool;
+    fn judge_disk(member: Member, past: DiskPast, rejoined_after: Option<Removal>) -> bool;
+
+    /// From an acceptor whose disk is of the present history: enrols that anew if it has been removed,
+    /// and returns its last removal.
+    fn readmit_disk(member: Member) -> Option<Removal>;
 }

@@ -2,14 +2,18 @@
 //! of the catalog alone does not.
 
 use std::fs;
+use std::time::Duration;
 
 use futures::future::join_all;
 use silt_testkit::{Cluster, run, until};
 use tokio::process::Command;
+use tokio::time::timeout;
 
 const FIRST: [&str; 3] = ["acceptor-1", "acceptor-2", "acceptor-3"];
 const LATER: [&str; 2] = ["acceptor-4", "acceptor-5"];
 const BACKED_UP: [&str; 5] = ["controller-1", "objects", "acceptor-1", "acceptor-2", "acceptor-3"];
+/// Longer than a starting acceptor waits for a controller before it takes its peers' word.
+const WITHOUT_CONTROLLER: Duration = Duration::from_secs(4);
 const NOTES: &str = "select note from notes order by note";
 
 /// A stopped cluster, in which two acceptors have been replaced since its backup.
@@ -106,11 +110,20 @@ async fn disks_of_release_0_2_that_a_restore_undid_count_for_nothing() {
     check_restore(true).await;
 }
 
-#[tokio::test]
-async fn a_disk_that_was_removed_before_the_backup_and_rejoined_spoils_no_restore() {
+/// A stopped cluster, in which `acceptor-4` was removed before the backup, and has since rejoined
+/// and taken the place of `acceptor-1`. A catalog that has accepted a loss retires no disk.
+async fn cluster_with_a_rejoined_acceptor(has_accepted_a_loss: bool) -> Cluster {
     let builder = Cluster::builder().embedded().arguments("--pageservers 1 --acceptors 4");
     let cluster = builder.start().await;
     cluster.create_tenant("shop").await.execute("create table notes as select 'first' note").await;
+    if has_accepted_a_loss {
+        back_up(&cluster).await;
+        cluster.silt("up --detach").await;
+        cluster.silt("branch create shop/lost").await;
+        cluster.silt("down").await;
+        accept_old_catalog(&cluster).await;
+        fs::remove_dir_all(cluster.dir().join("backup")).unwrap();
+    }
     cluster.silt("node drain acceptor-4").await;
     cluster.silt("node stop acceptor-4").await;
     let api = cluster.api().await;
@@ -121,10 +134,41 @@ async fn a_disk_that_was_removed_before_the_backup_and_rejoined_spoils_no_restor
     cluster.silt("node drain acceptor-1").await;
     cluster.connect("shop/main").await.execute("insert into notes values ('later')").await;
     cluster.silt("down").await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_disk_that_was_removed_before_the_backup_and_rejoined_spoils_no_restore() {
+    let cluster = cluster_with_a_rejoined_acceptor(false).await;
     put_back(&cluster, &BACKED_UP);
     cluster.silt("up --detach").await;
     assert_eq!(given_up(&cluster), ["acceptor-4"]);
     assert_eq!(cluster.connect("shop/main").await.rows(NOTES).await, ["first"]);
+}
+
+#[tokio::test]
+async fn a_removed_disk_that_rejoined_with_its_wal_spoils_no_restore() {
+    let cluster = cluster_with_a_rejoined_acceptor(true).await;
+    assert_eq!(given_up(&cluster), [""; 0]);
+    put_back(&cluster, &BACKED_UP);
+    // The others hold marks of it from before its removal, and no controller judges it yet.
+    join_all(FIRST.into_iter().chain(["acceptor-4"]).map(async |node| {
+        let _ = timeout(WITHOUT_CONTROLLER, cluster.try_silt(&format!("node start {node}"))).await;
+    }))
+    .await;
+    assert_eq!(given_up(&cluster), [""; 0]);
+    cluster.silt("up --detach").await;
+    assert_eq!(given_up(&cluster), ["acceptor-4"]);
+    assert_eq!(cluster.connect("shop/main").await.rows(NOTES).await, ["first"]);
+}
+
+#[tokio::test]
+async fn a_removed_disk_that_rejoined_is_kept_by_a_catalog_from_before_that() {
+    let cluster = cluster_with_a_rejoined_acceptor(true).await;
+    accept_old_catalog(&cluster).await;
+    until("its WAL is found", async || cluster.api().await.lsn("shop", "main").await.is_ok()).await;
+    assert_eq!(cluster.connect("shop/main").await.rows(NOTES).await, ["first", "later"]);
+    assert_eq!(given_up(&cluster), [""; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
