@@ -104,7 +104,8 @@ async fn an_operators_certificate_is_renewed_without_an_outage() {
     assert!(it.presents("first").await);
     let job = ["psql", "-XAtc", "select 6 * 7", "sslmode=verify-full"];
     assert_eq!(run(it.silt("run shop/main --").args(job)).await.success(), "42");
-    run(&mut it.silt("bench pr-run --runs 2")).await.success();
+    let bench = "bench pr-run --runs 2 --tenants 2 --largest 500 --records 1000 --quiet 1s";
+    run(&mut it.silt(bench)).await.success();
     let mut session = postgres_program("psql");
     session.args(["-XAt", &it.url]).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut session = session.kill_on_drop(true).spawn().unwrap();
