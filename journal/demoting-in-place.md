@@ -36,6 +36,9 @@ and the session goes on as a temporary member of every role.
 From 16 on, `app` managed the source's roles through `silt_role_admin`, and `pg_has_role(…, 'member')` counts that. A policy that asks it
 showed a source's own `app`, and its members, other rows. Such an `app` now manages only the roles that it did.
 
+A host asks whether a role is a superuser before the backend looks its name up. A tenant's own `silt_admin` could pass that question just
+before `sanitize` gave the name to OID 10. So a branch's password never opens that name.
+
 ## What it costs
 
 - A superuser's member inherits the grants, so it reads a table that took `SET ROLE` at the source. Its row security is unchanged.

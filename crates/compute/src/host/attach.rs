@@ -133,14 +133,19 @@ async fn admit(entry: &Entry, request: &SessionRequest) -> Result<Session> {
 /// make a superuser's session start under another role.
 async fn check_role(compute: &Compute, role: Option<&str>) -> Result<()> {
     let Some(role) = role else { return Ok(()) };
+    let refusal = || {
+        Err(Error::denied(format_args!(
+            "password authentication failed for the superuser {role:?}: use `silt url --admin`"
+        )))
+    };
+    // Sanitizing could give the superuser this name between the question and the login.
+    if role == IMPORTED_ADMIN_ROLE {
+        return refusal();
+    }
     let ask = compute.roles.is_superuser(role, || compute.sessions.connect_host());
     match compute.termination().guard(ask).await.map_err(over)?? {
         Some(false) => Ok(()),
-        Some(true) if [Login::ADMIN_ROLE, IMPORTED_ADMIN_ROLE].contains(&role) => {
-            Err(Error::denied(format_args!(
-                "password authentication failed for the superuser {role:?}: use `silt url --admin`"
-            )))
-        }
+        Some(true) if role == Login::ADMIN_ROLE => refusal(),
         Some(true) if compute.has_superuser => Ok(()),
         Some(true) => {
             Err(Error::denied(format_args!("{role:?} is a superuser: use `silt url --admin`")))

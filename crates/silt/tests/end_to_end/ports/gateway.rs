@@ -44,6 +44,9 @@ async fn a_password_opens_one_branch_and_no_superuser() {
     {
         owner.execute(allowed).await;
     }
+    // That name can pass to the superuser at any moment.
+    owner.execute("create role silt_admin login").await;
+    assert_wrong_password(&url.replace("app.shop", "silt_admin.shop")).await;
     let reader = Session::connect(&url.replace("app.shop", "reader.shop")).await;
     assert_eq!(reader.value("select current_user").await, "reader");
 
