@@ -13,6 +13,7 @@ Postgres then fails each write to the table with "Please REINDEX it". GiST and S
 
 **Later,** an index that outgrows the scratch could not be rebuilt at all. So it is [checked first](upgrade-blanked-a-sound-index.md).
 
-**Open for exports,** which have no Postgres to run this. They would have to read `pg_index` to tell which first pages to blank.
+**An export** has no Postgres to run this, and only marked the index invalid, so its constraint admitted a conflict. It now reads `pg_index` itself, and writes zeros for the
+first page of each such index. Refusing the export would have left no way to take that state out.
 
-**Test.** `no_constraint_rests_on_one_that_may_miss_rows`.
+**Tests.** `no_constraint_rests_on_one_that_may_miss_rows`, `neither_a_read_only_url_nor_an_export_uses_them`.

@@ -21,6 +21,9 @@ use crate::{Fork, RelationFile, Store};
 
 const PG_INDEX: u32 = 2610;
 const BTREE: u32 = 403;
+const HASH: u32 = 405;
+const INDISUNIQUE: Field<u8> = Field::at(12);
+const INDISEXCLUSION: Field<u8> = Field::at(15);
 const INDISVALID: Field<u8> = Field::at(18);
 const INDEXES_AT_ONCE: usize = 64;
 
@@ -31,6 +34,8 @@ pub struct Suspects {
     pub indexes: BTreeSet<u32>,
     /// There are two while a prepared transaction rewrites that catalog.
     pg_index: Vec<RelationFile>,
+    /// The first pages of the hash indexes and B-trees on which a constraint rests.
+    metapages_of_constraints: Vec<Key>,
 }
 
 /// The indexes that were saved in `epoch`, and cannot be shown to be sound without their tables.
@@ -77,14 +82,28 @@ async fn suspects_in(
     let rows = Catalog::new(store, at, database).scan_mapped(PG_CLASS, select).await?;
     let (catalogs, unlogged): (Vec<_>, Vec<_>) =
         rows.into_iter().partition(|it| it.oid == PG_INDEX);
-    let mut indexes = BTreeSet::new();
+    let mut found = Vec::new();
     for some in unlogged.chunks(INDEXES_AT_ONCE) {
         let asks = Vec::from_iter(some.iter().map(|it| is_suspect(store, at, epoch, it.value)));
         let answers = futures::future::try_join_all(asks).await?;
-        indexes.extend(some.iter().zip(answers).filter(|it| it.1).map(|it| it.0.oid));
+        found.extend(some.iter().zip(answers).filter(|it| it.1).map(|it| it.0));
     }
-    let pg_index = catalogs.into_iter().map(|it| it.value.0).collect();
-    Ok(Suspects { database: database.id, indexes, pg_index })
+    let indexes = BTreeSet::from_iter(found.iter().map(|it| it.oid));
+    let pg_index = Vec::from_iter(catalogs.into_iter().map(|it| it.value.0));
+    // Of the kinds that a constraint can have, only these two lost rows.
+    found.retain(|it| [BTREE, HASH].contains(&it.value.1));
+    let mut metapages_of_constraints = Vec::new();
+    for file in pg_index.iter().filter(|_| !found.is_empty()) {
+        let rows = Catalog::new(store, at, database).scan(file.number, of_constraint).await?;
+        let theirs = found.iter().filter(|it| rows.iter().any(|row| row.oid == it.oid));
+        metapages_of_constraints.extend(theirs.map(|it| it.value.0.page(Fork::Main, 0).key()));
+    }
+    Ok(Suspects { database: database.id, indexes, pg_index, metapages_of_constraints })
+}
+
+/// Selects the rows of `pg_index` for the indexes that Postgres consults even while they are invalid.
+fn of_constraint(row: &[u8]) -> Option<()> {
+    (INDISUNIQUE.read(row).ok()? != 0 || INDISEXCLUSION.read(row).ok()? != 0).then_some(())
 }
 
 async fn is_suspect(
@@ -126,7 +145,13 @@ async fn read_page(
 
 impl Suspects {
     /// If `bytes` is a page of their `pg_index`, marks them as invalid in it, so that no query uses them.
+    ///
+    /// A constraint still would. So its index loses its metapage, and each write to its table fails
+    /// until a `REINDEX`, as on a compute that cannot rebuild it.
     pub(crate) fn invalidate_in(&self, key: Key, bytes: &mut [u8]) -> Result<()> {
+        if self.metapages_of_constraints.contains(&key) {
+            bytes.fill(0);
+        }
         if !self.pg_index.iter().any(|file| file.page(Fork::Main, key.block).key() == key) {
             return Ok(());
         }

@@ -256,7 +256,14 @@ async fn a_database_that_a_killed_repair_has_opened_is_closed_again() {
 
 #[tokio::test]
 async fn neither_a_read_only_url_nor_an_export_uses_them() {
-    let (cluster, _) = saved_by_0_2("").await;
+    const CONFLICT: &str = "insert into seats values (1)";
+    let (cluster, _) = saved_by_0_2(
+        "create unlogged table seats (n int, constraint one_each exclude using hash (n with =));
+        update pg_index set indisready = false where indrelid = 'seats'::regclass;
+        insert into seats values (1);
+        update pg_index set indisready = true where indrelid = 'seats'::regclass",
+    )
+    .await;
     let reader = connect(&cluster, &format!("main --at {}", cluster.lsn("shop/main").await)).await;
     assert!(reader.try_rows("table jobs").await.unwrap_err().contains("unlogged"));
 
@@ -265,8 +272,11 @@ async fn neither_a_read_only_url_nor_an_export_uses_them() {
     plain.start(&["fsync=off"]).unwrap();
     let url = format!("host={} user=admin dbname=app", plain.root().display());
     let exported = Session::connect(&url).await;
-    assert_eq!(exported.rows(INVALID).await, SUSPECTS);
+    assert_eq!(exported.rows(INVALID).await, [&SUSPECTS[..], &["one_each"]].concat());
     assert_has_its_rows(&exported).await;
-    exported.execute("reindex table jobs").await;
+    exported.execute("insert into jobs values (0, 0)").await;
+    assert!(exported.try_rows(CONFLICT).await.unwrap_err().contains("Please REINDEX it"));
+    exported.execute("reindex table jobs; reindex table seats").await;
+    assert!(exported.try_rows(CONFLICT).await.unwrap_err().contains("exclusion constraint"));
     assert!(exported.rows(INVALID).await.is_empty());
 }
