@@ -45,15 +45,16 @@ const NOT_DUMPED: &str = "set search_path = '';
     where seqtypid <> atttypid and relpersistence <> 't' order by 1";
 
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  silt diff shop/main shop/pr-7\n  \
+#[command(after_help = "Examples:\n  silt diff shop/pr-7\n  silt diff shop/main shop/pr-7\n  \
                         silt diff shop/main@2027-01-04T10:00:00Z shop/main")]
 pub struct Diff {
-    /// The old side, whose own lines are marked with -
+    /// The old side, whose own lines are marked with -. Given alone, it is a fork that is compared
+    /// with the state from which it was forked
     #[arg(value_name = "TENANT/BRANCH[@LSN|TIME]")]
-    old: Side,
+    first: Side,
     /// The new side, whose own lines are marked with +
     #[arg(value_name = "TENANT/BRANCH[@LSN|TIME]")]
-    new: Side,
+    second: Option<Side>,
     /// Exit with 1 if the schemas differ
     #[arg(long)]
     exit_code: bool,
@@ -178,8 +179,49 @@ fn with_database(url: &str, name: &str) -> Result<String> {
 
 impl Diff {
     pub async fn run(self, context: &Context) -> Result<ExitCode> {
-        let client = context.client()?;
-        let (old, new) = tokio::try_join!(self.old.server(&client), self.new.server(&client))?;
+        let (client, Self { first, second, exit_code }) = (context.client()?, self);
+        let diff = match second {
+            Some(second) => Comparison { old: first, new: second }.diff(&client).await?,
+            None => since_fork(&client, first).await?,
+        };
+        let is_same = diff.is_empty();
+        let text = if is_same { "The schemas are the same." } else { diff.trim_end() };
+        context
+            .output
+            .show(&json!({ "same": is_same, "diff": diff }), super::logs::printable_lines(text))?;
+        Ok(ExitCode::from(u8::from(exit_code && !is_same)))
+    }
+}
+
+/// The old side is the fork's own first state, and not its parent's. So it takes no right that the
+/// fork's maker lacks, and does not depend on what has become of the parent.
+async fn since_fork(client: &Client, fork: Side) -> Result<String> {
+    let path = &fork.path.clone();
+    let before = client.branch(&path.tenant, &path.branch).await?;
+    if before.parent.is_none() {
+        return Err(Error::invalid(format_args!(
+            "{path} is no fork: name two sides, as in `silt diff {path}@TIME {path}`"
+        )));
+    }
+    let old = format!("{path}@{}", before.forked_at).parse()?;
+    let diff = Comparison { old, new: fork }.diff(client).await?;
+    if client.branch(&path.tenant, &path.branch).await?.timeline != before.timeline {
+        return Err(Error::conflict(format_args!(
+            "{path} was reset or restored meanwhile: try again"
+        )));
+    }
+    Ok(diff)
+}
+
+struct Comparison {
+    old: Side,
+    new: Side,
+}
+
+impl Comparison {
+    /// A unified diff, which is empty if the schemas are the same.
+    async fn diff(&self, client: &Client) -> Result<String> {
+        let (old, new) = tokio::try_join!(self.old.server(client), self.new.server(client))?;
         // Servers are often hardened by closing that template, which `app` can neither open nor change.
         let closed =
             old.databases.iter().find(|(name, is_open, _)| !is_open && name != "template1");
@@ -208,17 +250,14 @@ impl Diff {
         });
         let changes = TextDiff::from_lines(&old, &new);
         let diff = changes.unified_diff().header(&self.old.label, &self.new.label).to_string();
-        let is_same = diff.is_empty();
-        if is_same && let Some((name, ..)) = closed {
+        if diff.is_empty()
+            && let Some((name, ..)) = closed
+        {
             return Err(Error::conflict(format_args!(
                 "cannot tell whether the schemas are the same, since database {name:?} is closed: \
                  let `app` connect to it. The open databases do not differ"
             )));
         }
-        let text = if is_same { "The schemas are the same." } else { diff.trim_end() };
-        context
-            .output
-            .show(&json!({ "same": is_same, "diff": diff }), super::logs::printable_lines(text))?;
-        Ok(ExitCode::from(u8::from(self.exit_code && !is_same)))
+        Ok(diff)
     }
 }

@@ -92,3 +92,30 @@ async fn the_superuser_that_a_fork_is_given_is_no_difference() {
     cluster.connect("shop/fork").await.execute("ALTER ROLE app REPLICATION").await;
     assert!(cluster.try_silt(DIFF).await.success().contains("+ALTER ROLE app"));
 }
+
+#[tokio::test]
+async fn a_fork_alone_is_compared_with_its_first_state_by_any_token_that_may_use_it() {
+    let cluster = Cluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.execute("CREATE TABLE orders (id int); CREATE UNLOGGED TABLE jobs (id serial)").await;
+    let token = cluster.silt("token create --tenant shop --forks-only --from main").await;
+    let as_ci = async |line: &str| run(cluster.command(line).env("SILT_TOKEN", &token)).await;
+    as_ci("branch create shop/fork --from main").await.success();
+    as_ci("diff shop/fork --exit-code").await.success();
+
+    let fork = cluster.connect("shop/fork").await;
+    fork.execute("ALTER TABLE orders ADD note text").await;
+    let middle = cluster.lsn("shop/fork").await;
+    fork.execute("ALTER TABLE orders ADD undone text").await;
+    main.execute("CREATE TABLE invoices ()").await;
+    cluster.silt(&format!("branch restore shop/fork --at {middle}")).await;
+    let diff = as_ci("diff shop/fork").await.success();
+    let changes = Vec::from_iter(diff.lines().skip(2).filter(|it| it.starts_with(['+', '-'])));
+    assert_eq!(changes, ["-    id integer", "+    id integer,", "+    note text"]);
+
+    cluster.silt("branch create shop/other --from main").await;
+    assert!(as_ci("diff shop/other").await.failure().contains("token"));
+    assert!(as_ci("diff shop/main").await.failure().contains("is no fork"));
+    as_ci("branch reset shop/fork").await.success();
+    as_ci("diff shop/fork --exit-code").await.success();
+}
