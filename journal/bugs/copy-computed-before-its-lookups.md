@@ -11,8 +11,10 @@
 No catalog says what such a function reads. A column is still computed too early if it reads its own table or a younger one of that kind, and it differs if those rows have changed since.
 `COPY` takes no value for a generated column. So both sides sum the hashes of each such column, and a difference fails the copy unless `--partial` is given.
 
-**Left open.** A masked copy has nothing to compare with, since its values are meant to differ. Nor has a partition by an enum's hash, which gets other rows.
+A masked copy cannot be compared with its source, since its values are meant to differ. Nor can a partition by an enum's hash, which gets other rows.
+There, once all tables are loaded, the branch compares each such column with its own expression. Computing it again would be wrong for a function that counts the earlier rows.
 
 **Cost.** Such tables load one at a time, and each side reads them once more. That was not timed.
 
-**Tests.** `generated_columns_and_exclusion_constraints_wait_for_the_tables_that_they_read`, `a_generated_column_that_comes_out_otherwise_stops_the_copy`.
+**Tests.** `generated_columns_and_exclusion_constraints_wait_for_the_tables_that_they_read`, `a_generated_column_that_comes_out_otherwise_stops_the_copy`,
+`a_generated_column_that_is_computed_too_early_stops_a_masked_copy`.

@@ -1,9 +1,13 @@
 //! The settings under which the source computes values.
 
+mod custom;
+
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use serde::Deserialize;
 use silt_base::Result;
-use silt_postgres::image::APP_DATABASE;
+use silt_postgres::image::{
+    ANSWER_SETTINGS, APP_DATABASE, is_essential_setting, omission_of_settings,
+};
 
 use crate::connection::Session;
 use crate::plan::Omission;
@@ -13,6 +17,9 @@ use crate::step::{Phase, Step};
 const READ_CONSTANTS: [&str; 3] = ["array_nulls", "lc_monetary", "xmloption"];
 /// The reading role's own settings, which hide the server's.
 const OF_READER: [&str; 3] = ["user", "database user", "client"];
+const OF_SERVER: [&str; 2] = ["configuration file", "command line"];
+/// Every session of ours gives this one itself, so none can see the server's.
+const CLIENT_ENCODING: &str = "client_encoding";
 
 #[derive(Deserialize)]
 struct Setting {
@@ -26,7 +33,8 @@ struct Setting {
 /// What a role with no settings of its own gets in the source's database.
 pub struct Environment {
     settings: Vec<Setting>,
-    hidden: Vec<Setting>,
+    /// Those of the server that do not come along.
+    omissions: Vec<Omission>,
 }
 
 impl Environment {
@@ -38,17 +46,25 @@ impl Environment {
             source: String,
         }
         source.run("SAVEPOINT reader; RESET ALL").await?;
-        let origins: Vec<Origin> =
-            source.rows("SELECT name, source FROM pg_catalog.pg_settings").await?;
+        let origins: Vec<Origin> = source
+            .rows("SELECT pg_catalog.lower(name) AS name, source FROM pg_catalog.pg_settings")
+            .await?;
         source.run("ROLLBACK TO reader; RELEASE reader").await?;
         let is_of_reader = |name: &str| {
-            let origin = origins.iter().find(|it| it.name.eq_ignore_ascii_case(name));
+            let origin = origins.iter().find(|it| it.name == name);
             origin.is_some_and(|it| OF_READER.contains(&&*it.source))
         };
-        let mut settings: Vec<Setting> =
-            source.rows(include_str!("sql/effective_settings.sql")).await?;
+        let names =
+            ANSWER_SETTINGS.into_iter().filter(|it| *it != CLIENT_ENCODING && !it.contains('.'));
+        let names = format!("{{{}}}", Vec::from_iter(names).join(","));
+        let query = include_str!("sql/effective_settings.sql").replace(":names", &names);
+        let mut settings: Vec<Setting> = source.rows(&query).await?;
         let hidden = settings.extract_if(.., |it| !it.is_stored && is_of_reader(&it.name));
-        Ok(Self { hidden: hidden.collect(), settings })
+        let mut omissions = Vec::from_iter(hidden.map(|it| hidden_by_reader(&it.name)));
+        let configured = origins.iter().filter(|it| OF_SERVER.contains(&&*it.source));
+        let dropped = configured.map(|it| &*it.name).filter(|it| !ANSWER_SETTINGS.contains(it));
+        omissions.extend(omission_of_settings(dropped));
+        Ok(Self { settings, omissions })
     }
 
     pub fn stored_values(&mut self) -> impl Iterator<Item = &mut String> {
@@ -56,8 +72,7 @@ impl Environment {
     }
 
     pub fn omissions(&self) -> impl Iterator<Item = Omission> {
-        let why = "the reading role or its URL has a value of its own, which hides it";
-        self.hidden.iter().map(|it| Omission::new(&format!("the server's {}", it.name), why))
+        self.omissions.iter().cloned()
     }
 
     /// Gives the branch's database what the source has from its server, where the branch's differs.
@@ -74,8 +89,7 @@ impl Environment {
             );
             let what = format!("the server's {}", setting.name);
             let step = Step::new(Phase::Settings, what, format!("DO {}", escape_literal(&block)));
-            // A host has few locales, and only a superuser can store a setting that it does not know.
-            Step { is_essential: !setting.name.starts_with("lc_") && !name.contains('.'), ..step }
+            Step { is_essential: is_essential_setting(&setting.name), ..step }
         })
     }
 
@@ -99,6 +113,13 @@ impl Environment {
     pub fn for_loading(&self) -> String {
         enter(self.settings.iter().filter(|it| !READ_CONSTANTS.contains(&&*it.name)))
     }
+}
+
+fn hidden_by_reader(name: &str) -> Omission {
+    let why = "the reading role or its URL has a value of its own, which hides it";
+    // Readers often have their own search path or styles of output. These two change which rows match.
+    let is_essential = ["timezone", "default_text_search_config"].contains(&name);
+    Omission { is_essential, ..Omission::new(&format!("the server's {name}"), why) }
 }
 
 /// A value that the branch refuses is passed over here, and named by the step that would store it.

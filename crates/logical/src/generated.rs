@@ -1,8 +1,10 @@
-//! Compares the generated columns that a load has computed with the source's.
+//! Checks the generated columns that a load has computed.
 //!
 //! `COPY` takes no value for one, and no catalog says what its functions read.
 
+use postgres_protocol::escape::escape_literal;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use silt_base::Result;
 
 use crate::catalog::Relation;
@@ -19,6 +21,44 @@ struct Digest {
 }
 
 impl Plan {
+    /// Whether the table's rows on the branch are the source's, so that the two can be compared.
+    pub(crate) fn is_comparable(&self, table: &Relation) -> bool {
+        self.masking.is_none() && !table.is_routed_by_oid
+    }
+
+    /// For a table that is not: which of its [`Relation::computed`] columns differ from their own
+    /// expressions, now that all tables have their rows.
+    pub(crate) async fn outdated_columns(
+        &self,
+        table: &Relation,
+        target: &Session,
+    ) -> Result<Vec<Omission>> {
+        #[derive(Deserialize)]
+        struct Column {
+            name: String,
+            /// Postgres prints it for the search path under which it is then read.
+            expression: String,
+        }
+        let Relation { name, root_name, computed, is_routed_by_oid, .. } = table;
+        target.run(&self.begin_computing(if *is_routed_by_oid { root_name } else { name })).await?;
+        let query = include_str!("sql/generated.sql").replace(":table", &escape_literal(name));
+        let (columns, mut outdated) = (target.rows::<Column>(&query).await?, Vec::new());
+        for Column { name: column, expression } in
+            columns.iter().filter(|it| computed.contains(&it.name))
+        {
+            // Not every type has an equality.
+            let query = format!(
+                "SELECT FROM ONLY {name} WHERE ROW({column})::pg_catalog.text COLLATE pg_catalog.\"C\"
+                    OPERATOR(pg_catalog.<>) ROW({expression})::pg_catalog.text LIMIT 1"
+            );
+            if !target.rows::<IgnoredAny>(&query).await?.is_empty() {
+                let why = "it is generated, and its functions read rows that were loaded later";
+                outdated.push(Omission::essential(&format!("the values of {name}.{column}"), why));
+            }
+        }
+        target.run("ROLLBACK").await.and(Ok(outdated))
+    }
+
     /// Which of the [`Relation::computed`] columns of `table` have other values in `target`.
     pub(crate) async fn differing_columns(
         &self,

@@ -95,7 +95,7 @@ impl Workers {
 }
 
 impl Plan {
-    /// Returns once all is saved, with the generated columns that differ from the source's.
+    /// Returns once all is saved, with the generated columns that have come out wrong.
     /// `progress` hears how many of the tables' bytes are copied, and of how many.
     pub async fn load(
         &self,
@@ -106,6 +106,7 @@ impl Plan {
         if let Some(why) = self.database.create(&target.app).await? {
             return Err(Error::invalid(why));
         }
+        self.open_custom_settings(target).await?;
         target.run_as_admin(&self.vouched).await?;
         target.free_name_of_superuser().await?;
         // The source's settings may keep later sessions from writing.
@@ -167,7 +168,7 @@ impl Plan {
             let copied = workers.copy(ranges).await;
             copied.context(format_args!("copying {}", printable(&table.name)))?;
             filled.send_modify(|count| *count += 1);
-            if !table.computed.is_empty() && self.masking.is_none() && !table.is_routed_by_oid {
+            if !table.computed.is_empty() && self.is_comparable(table) {
                 let compare = workers.with(async |worker| {
                     let source = &mut worker.source.lock().await;
                     let found = self.differing_columns(table, source, &worker.target).await?;
@@ -193,7 +194,18 @@ impl Plan {
             }
             leave().await
         };
-        tokio::try_join!(tables, others).map(drop)
+        tokio::try_join!(tables, others)?;
+        let computing = self
+            .snapshot
+            .relations
+            .iter()
+            .filter(|it| it.kind == Kind::Table && !it.computed.is_empty());
+        for table in computing.filter(|it| !self.is_comparable(it)) {
+            let found = self.outdated_columns(table, session).await;
+            let found = found.context(format_args!("checking {}", printable(&table.name)))?;
+            differences.lock().extend(found);
+        }
+        Ok(())
     }
 
     /// Sequences ignore snapshots, so these values are at least those that the rows were given.
@@ -240,6 +252,7 @@ impl Plan {
         let tables = relations.iter().filter(|it| it.is_table() && it.root == it.oid);
         all(tables.map(async |it| workers.run(&it.name, &analysis(it)).await)).await?;
         in_order(session, self.steps_of(Phase::Settings)).await?;
+        self.close_custom_settings(target).await?;
 
         // From here on only `session` can act as every owner.
         let loader = self.snapshot.roles.demote(target, session).await?;

@@ -1,19 +1,18 @@
 //! The statements that make the source's roles and schema, in their order.
 
 use std::collections::{BTreeSet, HashMap};
-use std::fmt;
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use silt_base::{PostgresVersion, Result};
 use silt_postgres::image::APP_ROLE;
+pub use silt_postgres::image::Omission;
 
 use crate::archive::Entry;
 use crate::comparison::{ObjectId, Objects};
 use crate::database::Database;
 use crate::definitions::{Exclusion, Key, LateIndex, merge_exclusions, schema_steps, split_keys};
 use crate::masking::Masking;
-use crate::printable;
 use crate::rows::LargeObject;
 use crate::snapshot::Snapshot;
 use crate::step::{Phase, Step};
@@ -24,28 +23,6 @@ const EMPTY_PATH: &str = "SET LOCAL search_path = '';";
 const COMPUTING: [&str; 6] =
     ["CHECK CONSTRAINT", "CONSTRAINT", "FK CONSTRAINT", "INDEX", "INDEX ATTACH", "TABLE ATTACH"];
 
-/// Something of the source that the copy lacks.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Omission {
-    pub(crate) what: String,
-    pub(crate) why: String,
-    /// Without it, a table or a view is missing or behaves differently.
-    #[serde(default, rename = "essential")]
-    pub is_essential: bool,
-}
-
-impl Omission {
-    pub(crate) fn new(what: &str, why: &str) -> Self {
-        Self { what: what.into(), why: why.into(), is_essential: false }
-    }
-}
-
-impl fmt::Display for Omission {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}: {}", printable(&self.what), printable(&self.why))
-    }
-}
-
 pub struct Plan {
     pub(crate) snapshot: Snapshot,
     pub(crate) masking: Option<Masking>,
@@ -54,6 +31,8 @@ pub struct Plan {
     pub(crate) steps: Vec<Step>,
     /// What a superuser runs, before anything of the source's.
     pub(crate) vouched: Vec<String>,
+    /// The names of those that its steps store.
+    pub(crate) custom_settings: Vec<String>,
     pub(crate) large_objects: Vec<LargeObject>,
     pub(crate) omissions: Vec<Omission>,
     pub(crate) objects: Objects,
@@ -93,6 +72,7 @@ impl Plan {
             LargeObject::all(source),
         )?;
         omissions.extend(source.rows::<Omission>(include_str!("sql/converted.sql")).await?);
+        omissions.extend(source.rows::<Omission>(include_str!("sql/unlogged.sql")).await?);
         omissions.extend(snapshot.environment.omissions());
         omissions.extend(masking.iter_mut().flat_map(|it| it.unclassified.drain(..)));
         if masking.is_some() && !large_objects.is_empty() {
@@ -109,6 +89,7 @@ impl Plan {
             version,
             steps: Vec::new(),
             vouched: Vec::new(),
+            custom_settings: Vec::new(),
             strays: BTreeSet::new(),
             barred: HashMap::new(),
             trusted: Vec::new(),
@@ -135,6 +116,12 @@ impl Plan {
             source.rows::<Step>(include_str!("sql/properties.sql")),
         )?;
         settings.extend(properties);
+        let Snapshot { session, environment, .. } = &mut self.snapshot;
+        let custom =
+            environment.add_custom_settings(session, &entries, self.masking.is_some()).await?;
+        self.custom_settings = environment.custom_names(session).await?;
+        self.omissions.retain(|it| !custom.contains(it));
+        self.omissions.extend(custom);
         self.snapshot.check_schemas_unchanged().await?;
         self.mask_schema(&mut entries, &mut settings).await?;
         let environment = &self.snapshot.environment;

@@ -48,6 +48,7 @@ impl Plan {
     /// an omission. Returns false if it has changed the plan instead, which then needs another rehearsal.
     pub async fn rehearse(&mut self, target: &Target) -> Result<bool> {
         self.omissions.extend(self.database.create_nearest(&target.app).await?);
+        self.open_custom_settings(target).await?;
         target.run_as_admin(&self.vouched).await?;
         target.free_name_of_superuser().await?;
         // The source's functions may change how their session spells names.

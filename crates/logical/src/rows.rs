@@ -70,6 +70,21 @@ impl Plan {
         cut.collect()
     }
 
+    /// Begins a transaction on the branch in which the functions of `table` find what they did in the source.
+    ///
+    /// As when Postgres builds an index, `$user` in the search path means the table's owner. That role
+    /// has no grants yet, so `app` writes.
+    pub(crate) fn begin_computing(&self, table: &str) -> String {
+        format!(
+            "BEGIN; {}SELECT pg_catalog.set_config('search_path', pg_catalog.replace(
+                pg_catalog.replace(pg_catalog.current_setting('search_path'), '\"$user\"', '$user'),
+                '$user', relowner::pg_catalog.regrole::pg_catalog.text), true)
+            FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) {}::pg_catalog.regclass",
+            self.snapshot.environment.for_loading(),
+            escape_literal(table)
+        )
+    }
+
     fn cut(&self, table: &Relation, shape: &Shape, sessions: u64) -> Result<Vec<Range>> {
         let (selection, mask) = match &self.masking {
             None => (shape.columns.clone(), None),
@@ -97,16 +112,7 @@ impl Plan {
             true => format!("COPY {into} FROM STDIN"),
             false => format!("COPY {into} ({columns}) FROM STDIN {options}"),
         };
-        // As when Postgres builds an index, `$user` in the search path means the table's owner. That role
-        // has no grants yet, so `app` writes.
-        let prepare = format!(
-            "BEGIN; {}SELECT pg_catalog.set_config('search_path', pg_catalog.replace(
-                pg_catalog.replace(pg_catalog.current_setting('search_path'), '\"$user\"', '$user'),
-                '$user', relowner::pg_catalog.regrole::pg_catalog.text), true)
-            FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) {}::pg_catalog.regclass",
-            self.snapshot.environment.for_loading(),
-            escape_literal(into)
-        );
+        let prepare = self.begin_computing(into);
         let begin = self.snapshot.begin_reading(&table.name) + "; SET LOCAL enable_seqscan = off";
 
         let pages = u64::from(shape.pages).max(1);

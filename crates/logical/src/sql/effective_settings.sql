@@ -7,11 +7,7 @@ WITH stored AS (
 of_database AS (SELECT DISTINCT ON (name) * FROM stored ORDER BY name, setdatabase DESC),
 of_session AS (
     SELECT lower(name) AS name, reset_val AS value
-    FROM pg_settings WHERE lower(name) IN ('array_nulls', 'backslash_quote', 'bytea_output', 'datestyle',
-        'default_text_search_config', 'default_transaction_isolation', 'extra_float_digits',
-        'gin_fuzzy_search_limit', 'intervalstyle', 'lc_monetary', 'lc_numeric', 'lc_time',
-        'quote_all_identifiers', 'search_path', 'standard_conforming_strings', 'timezone',
-        'timezone_abbreviations', 'transform_null_equals', 'xmlbinary', 'xmloption')
+    FROM pg_settings WHERE lower(name) = ANY (':names')
 )
 SELECT name, coalesce(of_database.value, of_session.value) AS value, setdatabase IS NOT NULL AS is_stored,
     coalesce(setdatabase, 0) = 0 AS is_of_server

@@ -15,9 +15,6 @@ SELECT format('any rows that were added to %s', unnest(extconfig)::regclass),
     format('the table belongs to extension %I', extname)
 FROM pg_extension
 UNION ALL
-SELECT format('the contents of %s', oid::regclass), 'it is unlogged, and the source is a standby'
-FROM pg_class WHERE relkind IN ('r', 'S') AND relpersistence = 'u' AND pg_is_in_recovery()
-UNION ALL
 SELECT format('index %s', indexrelid::regclass), 'it is invalid, or still being built'
 FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE NOT indisvalid AND relkind = 'i'
 UNION ALL

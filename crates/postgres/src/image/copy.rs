@@ -160,7 +160,7 @@ impl<'a> Listing<'a> {
             let (_, metadata) = self.open(&path).context(path.display())?;
             self.files.insert(path, FileVersion::of(&metadata));
         } else if metadata.is_dir() {
-            self.check_owner(&metadata).context(path.display())?;
+            check_owner(self.owner, &metadata).context(path.display())?;
             // A tablespace's location may also hold the files of other versions and programs.
             let own = PathBuf::from(tablespace_path(0, self.version));
             for entry in fs::read_dir(from)? {
@@ -215,16 +215,16 @@ impl<'a> Listing<'a> {
         if !metadata.is_file() {
             return Err(Error::conflict("it was replaced while it was being copied"));
         }
-        self.check_owner(&metadata)?;
+        check_owner(self.owner, &metadata)?;
         Ok((from, metadata))
     }
+}
 
-    /// Refuses what the directory's owner could not have read by itself.
-    fn check_owner(&self, metadata: &Metadata) -> Result<()> {
-        let is_public = Mode::from_raw_mode(metadata.mode()).contains(Mode::ROTH);
-        match metadata.uid() == self.owner || self.owner == 0 || is_public {
-            true => Ok(()),
-            false => Err(Error::invalid("it belongs to another user than the data directory does")),
-        }
+/// Refuses what a data directory's `owner` could not have read by itself.
+pub fn check_owner(owner: u32, metadata: &Metadata) -> Result<()> {
+    let is_public = Mode::from_raw_mode(metadata.mode()).contains(Mode::ROTH);
+    match metadata.uid() == owner || owner == 0 || is_public {
+        true => Ok(()),
+        false => Err(Error::invalid("it belongs to another user than the data directory does")),
     }
 }

@@ -9,13 +9,17 @@ mod contents;
 mod copy;
 mod locale;
 pub(crate) mod locks;
+mod lost_rows;
 mod metapages;
+mod omission;
 mod pieces;
 mod placeholders;
 mod prepared;
 mod reference;
 pub mod roles;
 mod sanitizer;
+mod server;
+mod settings;
 mod source;
 mod staging;
 mod tablespaces;
@@ -37,11 +41,15 @@ use silt_base::{Context, Key, Lsn, PostgresVersion, Result};
 
 use self::contents::{Contents, Values};
 pub use self::locale::IcuLocale;
+pub use self::omission::Omission;
 use self::placeholders::Originals;
-pub use self::prepared::PreparedCopy;
+pub use self::prepared::{CopyOptions, PreparedCopy};
 pub use self::roles::{ADMIN_ROLE, APP_ROLE, IMPORTED_ADMIN_ROLE};
 pub use self::sanitizer::{
     CLOSE_DATABASES, Change, OPEN_DATABASES, Sanitizer, Subject, SuperuserAccess,
+};
+pub use self::settings::{
+    ANSWER_SETTINGS, is_custom_setting, is_essential_setting, omission_of_settings,
 };
 pub use self::source::{Progress, Source};
 use self::staging::StagingDirectory;

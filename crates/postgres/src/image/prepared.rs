@@ -15,12 +15,21 @@ use super::source::Copied;
 use super::staging::StagingDirectory;
 use super::tree::Tree;
 use super::{
-    DirectoryImage, Progress, Sanitizer, Source, adoption, side_by_side, tablespaces,
-    visibility_maps,
+    DirectoryImage, Omission, Progress, Sanitizer, Source, adoption, lost_rows, side_by_side,
+    tablespaces, visibility_maps,
 };
 
 /// Rises with each change to how a copy is checked or prepared, so that no earlier one is resumed.
-const PREPARATION: u32 = 3;
+const PREPARATION: u32 = 4;
+
+/// What the user can say of a source.
+#[derive(Clone, Default)]
+pub struct CopyOptions {
+    /// The database for the tenant's URLs.
+    pub database: Option<String>,
+    /// The `postgresql.conf` of a data directory.
+    pub config_file: Option<PathBuf>,
+}
 
 /// A private copy of a source, with Silt's roles and without the source's privileges and secrets.
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,6 +39,9 @@ pub struct PreparedCopy {
     pub database: String,
     /// Each privilege, secret or stray segment that was left behind.
     pub removed: Vec<String>,
+    /// The settings and the unlogged rows that it lacks.
+    #[serde(default)]
+    pub omissions: Vec<Omission>,
     #[serde(default)]
     preparation: u32,
     wanted_database: Option<String>,
@@ -40,25 +52,32 @@ pub struct PreparedCopy {
 }
 
 impl PreparedCopy {
-    /// Makes it under `work_directory`, where it stays. The tenant's URLs name `database`, if that
-    /// is given, and its bootstrap superuser is called `superuser`.
+    /// Makes it under `work_directory`, where it stays. Its bootstrap superuser is called `superuser`.
     pub fn make(
         source: &Source,
-        database: Option<&str>,
+        options: &CopyOptions,
         superuser: &'static str,
         work_directory: &Path,
         progress: Progress,
     ) -> Result<(Self, DirectoryImage)> {
+        let (database, config_file) = (options.database.as_deref(), options.config_file.as_deref());
         let postgres = source.version()?;
-        let source_fingerprint = source.fingerprint(postgres)?;
+        let source_fingerprint = source.fingerprint(postgres, config_file)?;
         let mut placeholders = Placeholders::default();
-        let (staging, landed, (databases, removed)) = loop {
+        let (staging, landed, ((databases, removed), omissions)) = loop {
             let mut staging = StagingDirectory::for_source(work_directory, postgres)?;
             let Copied { landed, applied } = source.copy(&staging, &mut placeholders, progress)?;
+            let settings = source.settings(&staging, config_file)?;
             staging.originals = placeholders.originals.clone();
             tablespaces::keep_inside(&staging.data(), postgres)?;
             let mut sanitizer = Sanitizer::new(work_directory, postgres, superuser)?;
             let adopted = adoption::adopt(&staging, applied, &mut sanitizer);
+            let adopted = adopted.and_then(|adopted| {
+                Ok((
+                    adopted,
+                    [settings.store(&staging)?, lost_rows::in_copy(source, &staging)?].concat(),
+                ))
+            });
             // That voids a refusal too.
             if !placeholders.were_used()? {
                 break (staging, landed, adopted?);
@@ -72,6 +91,7 @@ impl PreparedCopy {
             postgres,
             database: adoption::choose_database(databases, database, landed.as_deref())?,
             removed,
+            omissions,
             preparation: PREPARATION,
             wanted_database: database.map(String::from),
             source_fingerprint,
@@ -85,14 +105,16 @@ impl PreparedCopy {
 
     /// Gives the very image that [`Self::make`] gave, if that was for the same arguments. Otherwise
     /// it fails with a conflict that says what has changed, or as unavailable if the source is away.
-    pub fn reopen(&self, source: &Source, database: Option<&str>) -> Result<DirectoryImage> {
+    pub fn reopen(&self, source: &Source, options: &CopyOptions) -> Result<DirectoryImage> {
         if self.preparation != PREPARATION {
             return Err(Error::conflict("another release has prepared the copy"));
         }
-        if database != self.wanted_database.as_deref() {
+        if options.database != self.wanted_database {
             return Err(Error::conflict("another database was asked for"));
         }
-        let now = source.version().and_then(|version| source.fingerprint(version));
+        let now = source
+            .version()
+            .and_then(|version| source.fingerprint(version, options.config_file.as_deref()));
         let now = now.map_err(|error| match error.kind() {
             ErrorKind::Conflict => error,
             _ => Error::unavailable(format_args!("cannot tell if the source has changed: {error}")),

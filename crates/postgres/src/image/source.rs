@@ -5,10 +5,9 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 use std::str::FromStr;
 
-use percent_encoding::percent_decode_str;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use silt_base::{Context, Error, Lsn, PostgresVersion, Result};
@@ -16,7 +15,10 @@ use silt_base::{Context, Error, Lsn, PostgresVersion, Result};
 use super::confinement::{self, Reach};
 use super::copy::{Listing, PID_FILE, copy_data};
 use super::placeholders::Placeholders;
-use super::staging::{self, StagingDirectory};
+use super::server::{Server, split_password};
+use super::settings::ServerSettings;
+use super::staging::StagingDirectory;
+use super::{Omission, lost_rows};
 use crate::Binaries;
 use crate::directory::control::ControlFile;
 use crate::directory::path::{CONTROL_FILE, TABLESPACES, VERSION_FILE};
@@ -73,19 +75,49 @@ impl Source {
         })
     }
 
+    /// The essential omissions that show before any file is copied. A copy can have more.
+    pub fn foreseen_omissions(&self, config_file: Option<&Path>) -> Result<Vec<Omission>> {
+        let binaries = &Binaries::find(self.version()?)?;
+        Ok(match self {
+            Self::Server(it) => lost_rows::Survey::of(&Server::new(it, binaries))?.lost,
+            Self::Directory(it) => {
+                Vec::from_iter(ServerSettings::of_directory(it, config_file)?.unread)
+            }
+        })
+    }
+
+    /// Must follow [`Self::copy`] at once, since a base backup's configuration is soon replaced.
+    pub(super) fn settings(
+        &self,
+        staging: &StagingDirectory,
+        config_file: Option<&Path>,
+    ) -> Result<ServerSettings> {
+        match self {
+            Self::Server(it) => {
+                ServerSettings::of_server(&Server::new(it, &staging.binaries), &staging.data())
+            }
+            Self::Directory(it) => ServerSettings::of_directory(it, config_file),
+        }
+    }
+
     /// Differs for another server, and for a directory in which any file has changed.
-    pub(super) fn fingerprint(&self, version: PostgresVersion) -> Result<u64> {
+    pub(super) fn fingerprint(
+        &self,
+        version: PostgresVersion,
+        config_file: Option<&Path>,
+    ) -> Result<u64> {
         let hasher = BuildHasherDefault::<DefaultHasher>::new();
         match self {
             Self::Server(connection) => {
-                let server = Server { connection, binaries: &Binaries::find(version)? };
-                Ok(hasher.hash_one(server.ask(IDENTITY_QUERY)?))
+                let binaries = &Binaries::find(version)?;
+                Ok(hasher.hash_one(Server::new(connection, binaries).ask(IDENTITY_QUERY)?))
             }
             Self::Directory(path) => {
                 let path = &std::path::absolute(path)?;
                 let state =
                     || -> Result<_> { Ok((stopped_control(path)?, Listing::of(path, version)?)) };
-                Ok(hasher.hash_one(state().context(path.display())?))
+                let settings = ServerSettings::of_directory(path, config_file)?;
+                Ok(hasher.hash_one((state().context(path.display())?, settings)))
             }
         }
     }
@@ -95,7 +127,7 @@ impl Source {
             Self::Server(connection) => {
                 // The client of any version can ask.
                 let binaries = &Binaries::installed()?[0];
-                let release = Server { connection, binaries }.ask("SHOW server_version")?;
+                let release = Server::new(connection, binaries).ask("SHOW server_version")?;
                 supported(release.split(['.', ' ']).next().unwrap_or_default())
             }
             Self::Directory(path) => version_of_directory(path).context(path.display()),
@@ -110,7 +142,7 @@ impl Source {
     ) -> Result<Copied> {
         match self {
             Self::Server(connection) => {
-                Server { connection, binaries: &staging.binaries }.copy(staging, progress)
+                Server::new(connection, &staging.binaries).copy(staging, progress)
             }
             Self::Directory(directory) => {
                 copy_directory(directory, staging, placeholders, progress)
@@ -176,11 +208,6 @@ fn may_serve(pid: Pid, directory: &Path) -> bool {
     }
 }
 
-struct Server<'a> {
-    connection: &'a str,
-    binaries: &'a Binaries,
-}
-
 impl Server<'_> {
     fn copy(&self, staging: &StagingDirectory, progress: Progress) -> Result<Copied> {
         let (data, tablespaces) = (staging.data(), self.ask(TABLESPACES_QUERY)?);
@@ -219,33 +246,6 @@ impl Server<'_> {
             applied: applied.map(|it| it.parse()).transpose()?,
         })
     }
-
-    fn ask(&self, query: &str) -> Result<String> {
-        let mut psql = self.client("psql");
-        psql.args(["--no-psqlrc", "--no-align", "--tuples-only", "--command", query]);
-        Ok(staging::run(&mut psql)?.trim_end().into())
-    }
-
-    /// Runs as the caller, whose environment and files may hold the credentials. A URL's password
-    /// is kept out of the list of processes.
-    fn client(&self, program: &str) -> Command {
-        let mut command = Command::new(self.binaries.path(program));
-        command.stdin(Stdio::null()).args(["--no-password", "--dbname"]);
-        match split_password(self.connection) {
-            Some((url, password)) => command.arg(url).env("PGPASSWORD", password),
-            None => command.arg(self.connection),
-        };
-        command
-    }
-}
-
-/// A URL without its password, and that password.
-fn split_password(connection: &str) -> Option<(String, String)> {
-    let (scheme, rest) = connection.split_once("://")?;
-    let (credentials, place) = rest.split_once('@').filter(|(it, _)| !it.contains('/'))?;
-    let (user, password) = credentials.split_once(':')?;
-    let password = percent_decode_str(password).decode_utf8_lossy().into();
-    Some((format!("{scheme}://{user}@{place}"), password))
 }
 
 /// The caller is about to write in `directory`, and may be root.

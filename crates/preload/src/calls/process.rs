@@ -128,6 +128,7 @@ interpose! { compute;
         (compute.sessions.is_client(socket) && length > 0).then(|| {
             let client = BorrowedFd::borrow_raw(socket);
             super::logins::restore_reserve();
+            crate::postgres::standby::lower_serializable_default();
             send_held_replies(compute);
             let flags = RecvFlags::from_bits_retain(flags as u32);
             let receive = |buffer: &mut [u8]| Ok(rustix::net::recv(client, buffer, flags)?.0);

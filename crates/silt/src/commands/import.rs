@@ -1,6 +1,7 @@
 //! `silt tenant import`.
 
 mod logical;
+mod omissions;
 mod physical;
 mod staging;
 mod upload;
@@ -13,6 +14,7 @@ use silt_base::{Error, Result};
 use silt_logical::Server;
 use silt_postgres::image::Source;
 
+use self::omissions::Tolerance;
 use super::arguments::seconds;
 use crate::context::Context;
 use crate::interruption::unless_interrupted;
@@ -25,10 +27,11 @@ Examples:
   silt tenant import shop --from postgresql://reader@db.internal/shop --masking masking.toml
 
 The source is only read. Of a directory, or a server that allows a replication connection, the files
-are copied: all databases and roles, but the rows of unlogged tables only from a directory that was
+are copied: all databases and roles. They have the rows of unlogged tables only if the directory was
 stopped cleanly. Of any other server, one database is copied over SQL, by a role that need only
-read. Event triggers, grants on restricted functions, and passwords are left behind. If an upload
-of files breaks off, the same command resumes it.")]
+read. The server's settings that change answers, such as its time zone, come along. Event triggers,
+grants on restricted functions, and passwords are left behind. If an upload of files breaks off,
+the same command resumes it.")]
 pub struct Import {
     /// The new tenant
     name: String,
@@ -48,6 +51,11 @@ pub struct Import {
     /// Copy the source's files, and keep them here meanwhile [default: the temporary directory]
     #[arg(long, value_name = "DIRECTORY")]
     work_dir: Option<PathBuf>,
+    /// The postgresql.conf of a data directory [default: the one with which it last ran]
+    #[arg(long, value_name = "FILE")]
+    config_file: Option<PathBuf>,
+    #[command(flatten)]
+    tolerance: Tolerance,
     /// How many pieces of the files to upload side by side
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u8).range(1..=64))]
     jobs: u8,
@@ -57,14 +65,20 @@ pub struct Import {
 
 impl Import {
     pub async fn run(self, context: &Context) -> Result<()> {
+        if self.config_file.is_some() && matches!(self.from, Source::Server(_)) {
+            return Err(Error::invalid(
+                "--config-file is for a directory: a running server tells its settings",
+            ));
+        }
         let client = context.client()?;
         if !self.over_sql.refresh {
             client.check_name_is_free(&self.name).await?;
         }
         if let Some(source) = self.source_over_sql().await? {
-            let Self { name, shards, history: history_seconds, over_sql, .. } = self;
+            let Self { name, shards, history: history_seconds, over_sql, tolerance, .. } = self;
             let wanted = CreateTenant { shards, history_seconds, ..CreateTenant::named(name) };
-            return show(context, &Box::pin(over_sql.import(&client, source, wanted)).await?);
+            let import = over_sql.import(&client, source, wanted, tolerance);
+            return show(context, &Box::pin(import).await?);
         }
         show(context, &physical::import(&self, &client).await?)
     }

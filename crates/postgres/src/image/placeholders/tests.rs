@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use silt_base::{Result, planted};
 
 use crate::image::staging::{StagingDirectory, run};
-use crate::image::{DirectoryImage, IMPORTED_ADMIN_ROLE, PreparedCopy, Source};
+use crate::image::{CopyOptions, DirectoryImage, IMPORTED_ADMIN_ROLE, PreparedCopy, Source};
 use crate::{Stock, version_under_test};
 
 /// A stopped cluster with checksums, and the file of its large table.
@@ -29,7 +29,15 @@ fn source() -> (StagingDirectory, PathBuf) {
 
 fn prepare(source: &StagingDirectory, work: &Stock) -> DirectoryImage {
     let source = Source::Directory(source.data());
-    PreparedCopy::make(&source, None, IMPORTED_ADMIN_ROLE, &work.data(), &mut |_, _| {}).unwrap().1
+    PreparedCopy::make(
+        &source,
+        &CopyOptions::default(),
+        IMPORTED_ADMIN_ROLE,
+        &work.data(),
+        &mut |_, _| {},
+    )
+    .unwrap()
+    .1
 }
 
 fn has(image: DirectoryImage, text: &[u8]) -> Result<bool> {
@@ -81,9 +89,14 @@ fn a_large_catalog_that_was_rewritten_is_copied_and_sanitized() {
         GRANT EXECUTE ON FUNCTION lo_import(text) TO PUBLIC;\n\nVACUUM FULL pg_proc;\n\n";
     source.execute("postgres", grow).unwrap();
     let source = Source::Directory(source.data());
-    let (copy, image) =
-        PreparedCopy::make(&source, None, IMPORTED_ADMIN_ROLE, &work.data(), &mut |_, _| {})
-            .unwrap();
+    let (copy, image) = PreparedCopy::make(
+        &source,
+        &CopyOptions::default(),
+        IMPORTED_ADMIN_ROLE,
+        &work.data(),
+        &mut |_, _| {},
+    )
+    .unwrap();
     assert!(copy.removed.concat().contains("lo_import"), "{:?}", copy.removed);
     assert_eq!(has(image, b"f1500\0"), Ok(true));
 }

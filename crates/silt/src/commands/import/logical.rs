@@ -9,8 +9,9 @@ use silt_api::{
     Tenant, UndeleteBranch, UrlQuery,
 };
 use silt_base::{Context, Error, PostgresVersion, Result, TenantId};
-use silt_logical::{Masking, MaskingKey, Omission, Plan, Rules, Server, Snapshot, Target};
+use silt_logical::{Masking, MaskingKey, Plan, Rules, Server, Snapshot, Target};
 
+use super::omissions::Tolerance;
 use super::staging::on_empty_branch;
 use crate::interruption::StopRequests;
 use crate::progress::Progress;
@@ -46,9 +47,6 @@ pub struct Options {
     /// Have a superuser create this extension, if the source has it
     #[arg(long, value_name = "NAME")]
     trust_extension: Vec<String>,
-    /// Go on even if a table, a view, or a part of one cannot come along
-    #[arg(long)]
-    partial: bool,
 }
 
 impl Options {
@@ -62,6 +60,7 @@ impl Options {
         client: &Client,
         source: Server,
         wanted: CreateTenant,
+        tolerance: Tolerance,
     ) -> Result<Tenant> {
         let stop = &mut StopRequests::listen()?;
         if self.refresh {
@@ -70,14 +69,17 @@ impl Options {
             if !self.keep_earlier_copies {
                 stop.interrupt(check_no_stricter(client, &tenant.name, &plan)).await?;
             }
-            return self.copy(client, &tenant.name, None, plan, stop).await.and(Ok(tenant));
+            return self
+                .copy(client, &tenant.name, None, plan, tolerance, stop)
+                .await
+                .and(Ok(tenant));
         }
         let (plan, version) = stop.interrupt(self.plan(source, self.postgres)).await?;
         let tenant =
             client.create_tenant(&CreateTenant { postgres: Some(version), ..wanted }).await?;
         // This command may stand still for any time, so it acts only on the `main` that it has made.
         let id = tenant.id;
-        let copied = self.copy(client, &tenant.name, Some(id), plan, stop).await;
+        let copied = self.copy(client, &tenant.name, Some(id), plan, tolerance, stop).await;
         if copied.is_err()
             && let Err(error) =
                 client.delete_unused_tenant(&tenant.name, &DeleteIfUnused { id }).await
@@ -111,15 +113,17 @@ impl Options {
         tenant: &str,
         if_first_of: Option<TenantId>,
         mut plan: Plan,
+        tolerance: Tolerance,
         stop: &mut StopRequests,
     ) -> Result<()> {
         let mut rehearse = async |_: &str, target: &Target| plan.rehearse(target).await;
         while !on_empty_branch(client, tenant, stop, &mut rehearse).await? {}
-        self.accept(plan.omissions())?;
+        tolerance.accept(plan.omissions()).map_err(suggest_extensions)?;
         let load = on_empty_branch(client, tenant, stop, async |branch, target| {
             let mut progress = Progress::new("Copying");
             let report = |done, total| progress.report(done, total);
-            self.accept(&plan.load(target, self.sessions.unwrap_or(SESSIONS), report).await?)?;
+            tolerance
+                .accept(&plan.load(target, self.sessions.unwrap_or(SESSIONS), report).await?)?;
             // Only a clean stop saves the rows of unlogged tables.
             client.stop_compute(tenant, branch, StopCompute::default()).await?;
             let wanted = ReplaceBranch { with: branch.into(), masked: self.masking.is_some() };
@@ -127,21 +131,11 @@ impl Options {
         });
         load.await
     }
+}
 
-    /// Names each, and fails if one is essential, unless a part of the source will do.
-    fn accept(&self, omissions: &[Omission]) -> Result<()> {
-        let (fatal, others): (Vec<_>, Vec<_>) =
-            omissions.iter().partition(|it| it.is_essential && !self.partial);
-        others.iter().for_each(|omission| eprintln!("Leaving out {omission}"));
-        if !fatal.is_empty() {
-            let list = String::from_iter(fatal.iter().map(|omission| format!("\n  {omission}")));
-            return Err(Error::invalid(format_args!(
-                "nothing was copied, since these cannot come along; see --trust-extension, or go \
-                 on without them with --partial:{list}"
-            )));
-        }
-        Ok(())
-    }
+/// Any table or view may be missing for lack of an extension.
+fn suggest_extensions(error: Error) -> Error {
+    Error::invalid(format_args!("{error}\nIf they need an extension, see --trust-extension."))
 }
 
 /// A refresh removes nothing that has arrived, and only the user can say whether that may stay.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use silt_api::{Client, FinishImport, ImportTenant, PendingImport, Tenant, Timestamp};
 use silt_base::{ClusterVersion, Error, ErrorKind, Result};
-use silt_postgres::image::{DirectoryImage, PreparedCopy};
+use silt_postgres::image::{CopyOptions, DirectoryImage, PreparedCopy, Source};
 use tokio::task::spawn_blocking;
 
 use super::Import;
@@ -48,6 +48,11 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
+    fn source(&self) -> (Source, CopyOptions) {
+        let Import { from, database, config_file, .. } = self.wanted;
+        (from.clone(), CopyOptions { database: database.clone(), config_file: config_file.clone() })
+    }
+
     async fn resume_or_copy(&self) -> Result<Ready> {
         if self.work.has_checkpoint() {
             match self.resume().await {
@@ -63,9 +68,9 @@ impl Run<'_> {
 
     async fn resume(&self) -> Result<Ready> {
         let checkpoint = self.work.load()?;
-        let (from, database) = (self.wanted.from.clone(), self.wanted.database.clone());
+        let (from, options) = self.source();
         let copy = checkpoint.copy.clone();
-        let reopen = spawn_blocking(move || copy.reopen(&from, database.as_deref()));
+        let reopen = spawn_blocking(move || copy.reopen(&from, &options));
         let image = reopen.await.map_err(Error::internal)??;
         let import = match checkpoint.import {
             Some(id) => Some(self.client.resume_import(id).await?),
@@ -77,9 +82,11 @@ impl Run<'_> {
 
     async fn copy(&self) -> Result<Ready> {
         self.work.clear()?;
-        let (from, database) = (self.wanted.from.clone(), self.wanted.database.clone());
+        let ((from, options), tolerance) = (self.source(), self.wanted.tolerance);
         let (work, superuser) = (self.work.path().to_owned(), superuser_name(self.client).await?);
         let make = spawn_blocking(move || {
+            // A large source takes hours to copy.
+            tolerance.check(&from.foreseen_omissions(options.config_file.as_deref())?)?;
             let (mut progress, mut before) = (Progress::new("Copying"), 0);
             let mut report = |done, total| {
                 if done < std::mem::replace(&mut before, done) {
@@ -87,7 +94,7 @@ impl Run<'_> {
                 }
                 progress.report(done, total);
             };
-            PreparedCopy::make(&from, database.as_deref(), superuser, &work, &mut report)
+            PreparedCopy::make(&from, &options, superuser, &work, &mut report)
         });
         let (copy, image) = make.await.map_err(Error::internal)??;
         let checkpoint = Checkpoint { copy, import: None, copied_at: Timestamp::now() };
@@ -97,6 +104,7 @@ impl Run<'_> {
 
     async fn send(&self, Ready { mut checkpoint, image, import }: Ready) -> Result<Tenant> {
         checkpoint.copy.removed.iter().for_each(|what| eprintln!("Sanitized {what}"));
+        self.wanted.tolerance.accept(&checkpoint.copy.omissions)?;
         let Import { ref name, shards, history, jobs, .. } = *self.wanted;
         let client = self.client.retrying_for(PATIENCE);
         if image.has_origins()

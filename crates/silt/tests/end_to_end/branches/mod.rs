@@ -4,6 +4,7 @@ mod asynchronous_commits;
 mod forks;
 mod import_answers;
 mod import_export;
+mod import_omissions;
 pub mod import_sources;
 mod resumed_imports;
 pub mod transfer_faults;

@@ -92,6 +92,29 @@ async fn a_generated_column_that_comes_out_otherwise_stops_the_copy() {
 }
 
 #[tokio::test]
+async fn a_generated_column_that_is_computed_too_early_stops_a_masked_copy() {
+    let schema = "create table staff (id int, boss int, level int);
+        create function level_of(int) returns int immutable language plpgsql
+            as 'begin return (select level from staff where id = $1); end';
+        create function third(int) returns numeric immutable language plpgsql
+            as 'begin return $1 / 3.0; end';
+        alter table staff add boss_level int generated always as (level_of(boss)) stored,
+            add rounded numeric(5, 1) generated always as (third(level)) stored;
+        alter database postgres set app.key = 'secret';
+        insert into staff values (1, null, 8); insert into staff values (2, 1, 4)";
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    let rules = cluster.dir().join("rules.toml");
+    std::fs::write(&rules, "[public.staff]\nid = 'keep'\nboss = 'keep'\nlevel = 'keep'").unwrap();
+    let import = source.import(&format!("--masking {}", rules.display()));
+    let refusal = cluster.try_silt(&import).await.failure();
+    assert!(refusal.contains("boss_level") && !refusal.contains("rounded"), "{refusal}");
+    source.superuser.execute("delete from staff where id = 2").await;
+    cluster.silt(&import).await;
+    let copied = "select *, current_setting('app.key', true) from staff";
+    assert_eq!(cluster.connect("shop/main").await.value(copied).await, "1||8||2.7|");
+}
+
+#[tokio::test]
 async fn a_check_finds_its_owners_schema_and_may_read_the_table_of_another_role() {
     let schema = "create role clerk; create schema authorization clerk;
         create table banned (code text); grant select on banned to clerk;

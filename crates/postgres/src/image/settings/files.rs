@@ -1,0 +1,121 @@
+//! Reads configuration files, and those that they include.
+//!
+//! Postgres is not asked to: it may have to run as another user, who cannot read them, and it cannot
+//! list the custom settings. An error quotes nothing of a file, which may be anybody's.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, Metadata};
+use std::io::Read;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+use rustix::fs::Mode;
+use silt_base::{Context, Error, Result};
+
+use super::syntax;
+use crate::image::copy::check_owner;
+
+pub const MAIN_FILE: &str = "postgresql.conf";
+/// What `ALTER SYSTEM` writes. It is always in the data directory, and is read last.
+pub const AUTOMATIC_FILE: &str = "postgresql.auto.conf";
+
+/// `CONF_FILE_MAX_DEPTH`.
+const DEPTH_MAX: u32 = 10;
+const FILES_MAX: u32 = 1000;
+const FILE_BYTES_MAX: u64 = 1 << 20;
+
+/// Which files may be read. The source names them, and root may be importing it.
+#[derive(Clone, Copy)]
+pub enum Reach<'a> {
+    /// Any, since the caller has named the first.
+    Anywhere,
+    /// Those that the owner of the data directory with this metadata could read.
+    OwnersFiles(&'a Metadata),
+    /// Those under this path, which has no links: the rest are another machine's.
+    Inside(&'a Path),
+}
+
+pub struct Files<'a> {
+    reach: Reach<'a>,
+    /// By name, in lower case. After a failure, those that were read until then.
+    pub values: BTreeMap<String, String>,
+    count: u32,
+}
+
+impl<'a> Files<'a> {
+    pub fn new(reach: Reach<'a>) -> Self {
+        Self { reach, values: BTreeMap::new(), count: 0 }
+    }
+
+    pub fn read(&mut self, path: &Path) -> Result<()> {
+        self.include(path, 0)
+    }
+
+    pub fn read_if_present(&mut self, path: &Path) -> Result<()> {
+        if path.exists() { self.read(path) } else { Ok(()) }
+    }
+
+    pub fn contents(&self, path: &Path) -> Result<Vec<u8>> {
+        let read = || {
+            // Nor does it wait for the writer of a pipe.
+            let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?;
+            let (metadata, mut bytes) = (file.metadata()?, Vec::new());
+            self.check_reach(path, &metadata)?;
+            if !metadata.is_file() || metadata.len() > FILE_BYTES_MAX {
+                return Err(Error::invalid("it is no configuration file"));
+            }
+            file.take(FILE_BYTES_MAX).read_to_end(&mut bytes)?;
+            Ok(bytes)
+        };
+        read().context(path.display())
+    }
+
+    fn check_reach(&self, path: &Path, file: &Metadata) -> Result<()> {
+        let is_for_group = Mode::from_raw_mode(file.mode()).contains(Mode::RGRP);
+        match self.reach {
+            Reach::Anywhere => Ok(()),
+            // Root may have given the directory to a user and left it in root's own group.
+            Reach::OwnersFiles(it) if is_for_group && file.gid() == it.gid() && it.gid() != 0 => {
+                Ok(())
+            }
+            Reach::OwnersFiles(directory) => check_owner(directory.uid(), file),
+            Reach::Inside(root) if path.canonicalize()?.starts_with(root) => Ok(()),
+            Reach::Inside(_) => Err(Error::invalid("it is outside the data directory")),
+        }
+    }
+
+    fn include(&mut self, path: &Path, depth: u32) -> Result<()> {
+        self.count += 1;
+        if depth > DEPTH_MAX || self.count > FILES_MAX {
+            return Err(Error::invalid(format_args!("{}: too many includes", path.display())));
+        }
+        for (number, line) in (1..).zip(self.contents(path)?.split(|it| *it == b'\n')) {
+            let malformed =
+                |_| Error::invalid(format_args!("{}: line {number} is malformed", path.display()));
+            let Some((name, value)) = syntax::assignment(line).map_err(malformed)? else {
+                continue;
+            };
+            let named = path.with_file_name("").join(&value);
+            match &*name {
+                "include_if_exists" if !named.exists() => {}
+                "include" | "include_if_exists" => self.include(&named, depth + 1)?,
+                "include_dir" => self.include_directory(&named, depth + 1)?,
+                _ => _ = self.values.insert(name, value),
+            }
+        }
+        Ok(())
+    }
+
+    fn include_directory(&mut self, directory: &Path, depth: u32) -> Result<()> {
+        let mut paths = Vec::new();
+        for entry in fs::read_dir(directory).context(directory.display())? {
+            let entry = entry?;
+            let (name, path) = (entry.file_name().into_encoded_bytes(), entry.path());
+            if name.ends_with(b".conf") && !name.starts_with(b".") && !path.is_dir() {
+                paths.push(path);
+            }
+        }
+        paths.sort();
+        paths.iter().try_for_each(|path| self.include(path, depth))
+    }
+}
