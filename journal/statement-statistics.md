@@ -14,7 +14,7 @@ So a start costs about 2.5 ms more, which a spare pays ahead of need. The cost f
 Many sessions that run one statement share a spinlock; that was not measured.
 
 - The library keeps the text of a utility statement whole, and on Postgres 15 `app` can join `pg_read_all_stats`. So those are
-  not tracked, and a slow migration's DDL is not listed.
+  not tracked, and a slow migration's DDL is not listed. [Later](bugs/report-missed-the-slow-migration.md) they were, without their constants.
 - Loading it adds a line to `EXPLAIN VERBOSE`, which `compute_query_id = regress` hides.
 - Its file of texts has no bound, and lies in memory. The preloaded library bounds it.
 

@@ -42,8 +42,6 @@ const DEFAULTS: &[(&str, &str)] = &[
     // Each prefetch becomes a read that runs beside the others.
     ("effective_io_concurrency", "32"),
     ("maintenance_io_concurrency", "32"),
-    // Their text is kept whole, so it would show an operator's passwords to monitoring roles.
-    ("pg_stat_statements.track_utility", "off"),
     // Like `auto`, but EXPLAIN prints what it does without that library.
     ("compute_query_id", "regress"),
 ];

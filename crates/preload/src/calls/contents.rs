@@ -41,12 +41,13 @@ interpose! { compute;
     }
 
     fn [pwrite, pwrite64](file: c_int, bytes: *mut c_void, length: usize, offset: off_t) -> isize {
-        let skip = || {
-            let end = u64::try_from(offset).ok().filter(|_| file >= 0)? + length as u64;
-            query_texts::would_overflow(BorrowedFd::borrow_raw(file), end).then_some(Ok(length as isize))
+        let write_text = || {
+            let offset = u64::try_from(offset).ok().filter(|_| file >= 0 && length > 0)?;
+            let (file, bytes) = (BorrowedFd::borrow_raw(file), from_raw_parts(bytes.cast(), length));
+            Some(query_texts::write(file, bytes, offset)?.map(|it| it as isize))
         };
         with(file, |it| write_at(compute, it, &[iovec { iov_base: bytes, iov_len: length }], offset))
-            .or_else(skip)
+            .or_else(write_text)
     }
 
     fn [pwritev, pwritev64](file: c_int, parts: *const iovec, count: c_int, offset: off_t) -> isize {

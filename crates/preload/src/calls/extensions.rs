@@ -75,6 +75,9 @@ unsafe extern "C" fn on_utility(
     if let Some(compute) = super::COMPUTE.get() {
         unsafe { super::unlogged::before_utility(compute, statement, command) };
     }
+    if !crate::query_texts::is_counted(command) {
+        unsafe { statements::leave_uncounted(statement) };
+    }
     let is_creating = command == c"CREATE EXTENSION";
     IS_CREATING.store(is_creating, Relaxed);
     super::databases::begin_command(command);

@@ -68,6 +68,16 @@ pub unsafe fn command_tag(statement: *mut c_void) -> &'static CStr {
     }
 }
 
+/// Clears the statement's `queryId`, without which `pg_stat_statements` records nothing.
+///
+/// # Safety
+/// As for [`command_tag`].
+pub unsafe fn leave_uncounted(statement: *mut c_void) {
+    const QUERY_ID_AT: usize = 8;
+    // SAFETY: that is its place in `PlannedStmt`, in `plannodes.h`. The extension writes it likewise.
+    unsafe { statement.byte_add(QUERY_ID_AT).cast::<u64>().write(0) };
+}
+
 pub fn is_exiting() -> bool {
     static ADDRESS: OnceLock<usize> = OnceLock::new();
     let address = *ADDRESS.get_or_init(|| variable::<bool>(c"proc_exit_inprogress") as usize);

@@ -16,16 +16,16 @@ use crate::output::table;
 
 const PATIENCE: Duration = Duration::from_secs(10);
 /// It leaves the fork as the command left it. The extension may exist already, in any schema.
-/// Postgres 15 counts the statement in the `do` block, so an alias marks it to be left out.
+/// The words `as silt_report` mark its own statements, which are left out.
 const SCRIPT: [&str; 5] = [
     "begin read write",
-    "create extension if not exists pg_stat_statements",
+    "create /* as silt_report */ extension if not exists pg_stat_statements",
     "do $$ begin perform set_config('search_path', extnamespace::regnamespace::text, true) \
      from pg_extension as silt_report where extname = 'pg_stat_statements'; end $$",
     "select coalesce(json_agg(it), '[]') from (\
-     select total_exec_time as total_milliseconds, calls, left(query, 200) as text \
-     from pg_stat_statements where query is not null and userid <> 10 \
-     and strpos(query, 'as silt_report') = 0 order by 1 desc limit 5) it",
+     select total_exec_time as total_milliseconds, calls, rtrim(left(shown, 200)) as text \
+     from pg_stat_statements, coalesce(query, '(its text was not kept)') shown \
+     where userid <> 10 and strpos(shown, 'as silt_report') = 0 order by 1 desc limit 5) it",
     "rollback",
 ];
 

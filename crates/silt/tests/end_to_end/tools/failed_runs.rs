@@ -142,6 +142,28 @@ async fn the_texts_of_statements_are_bounded_and_hold_no_password() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_slowest_statements_include_a_migration_without_its_constants() {
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await.execute("create table orders as select 1 as total").await;
+    let mut script = "alter table orders alter total type text using 'hunter1' || pg_sleep(0.1);
+        do $$ begin perform 'hunter2'; end $$; create role other password 'hunter3';
+        alter role other set application_name = hunter4; set application_name = hunter5; begin;"
+        .to_owned();
+    // These are more than `pg_stat_statements` has room for.
+    script.extend((0..3000).map(|n| format!("savepoint s{n}; release s{n};")));
+    let migration = cluster.dir().join("migration.sql");
+    std::fs::write(&migration, script).unwrap();
+    let mut job = cluster.command("run shop/main --json -- sh -c");
+    let told = run(job.arg("psql -Xqf $0; false").arg(migration)).await.failure();
+    let report: Value = serde_json::from_str(told.lines().last().unwrap()).unwrap();
+    let statements = report["slowest_statements"].as_array().unwrap().iter();
+    let mut texts = Vec::from_iter(statements.map(|it| it["text"].as_str().unwrap()));
+    texts.sort_unstable();
+    let migration = "alter table orders alter total type text using ? || pg_sleep(0.1)";
+    assert_eq!(texts, [migration, "create role other password ?", "do $$ begin perform ?; end $$"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_long_statement_hides_no_error() {
     let cluster = Cluster::start().await;
     cluster.silt("tenant create shop").await;
