@@ -6,8 +6,9 @@ use silt_api::Authority;
 use silt_wire::Role;
 use utoipa_axum::routes;
 
+use super::confirmation::{Live, LiveReply};
 use super::extract::{OnTenant, TenantName};
-use super::{Reply, Routes, Shared};
+use super::{Routes, Shared};
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(get_authority))
@@ -16,9 +17,9 @@ pub fn routes() -> Routes {
 /// Gives the authority by which to check the tenant's gateways. Another may vouch for this API.
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/authority", tag = "tenants", params(TenantName),
     responses((status = OK, body = Authority)))]
-async fn get_authority(State(controller): State<Shared>, _: OnTenant) -> Reply<Authority> {
+async fn get_authority(State(controller): State<Shared>, _: OnTenant) -> LiveReply<Authority> {
     let pem = controller.node.secrets().authorities().collect();
     let roster = controller.nodes.roster();
     let vouches_for_gateways = roster.of(Role::Gateway).all(|it| !it.status.has_public_certificate);
-    Ok(Json(Authority { pem, vouches_for_gateways }))
+    Ok(Live(Json(Authority { pem, vouches_for_gateways })))
 }

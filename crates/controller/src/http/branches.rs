@@ -14,6 +14,7 @@ use silt_wire::ComputeMode;
 use silt_wire::protocol::control::Login;
 use utoipa_axum::routes;
 
+use super::confirmation::{Data, DataReply};
 use super::extract::{
     Body, BranchName, NoFields, OnBranch, OnGuessedTenant, OnTenant, Path, Query, TenantName,
 };
@@ -249,7 +250,7 @@ async fn get_url(
     Path(named): Path<BranchName>,
     Query(query): Query<UrlQuery>,
     Query(form): Query<DriverQuery>,
-) -> Reply<BranchUrl> {
+) -> DataReply<BranchUrl> {
     let (controller, name, form) = (&controller, &named.branch, &form);
     let get = on.run(controller, &(), |tenant, request| async move {
         let (caller, path) = (request.caller, BranchPath { tenant: &tenant, name });
@@ -273,7 +274,7 @@ async fn get_url(
         let url = PostgresUrl::parse(&url)?.for_driver(form.driver, form.authority_file.as_deref());
         Ok(BranchUrl { url, position })
     });
-    Ok(Json(get.await?))
+    Ok(Data(Json(get.await?)))
 }
 
 /// Gives a branch's last saved position, or the position that `at` names.
@@ -283,9 +284,9 @@ async fn get_lsn(
     State(controller): State<Shared>,
     on: OnBranch,
     Query(query): Query<AtQuery>,
-) -> Reply<Position> {
+) -> DataReply<Position> {
     let (.., point) = controller.branches.resolve(on.path(), query.at).await?;
-    Ok(Json(Position { lsn: point.position }))
+    Ok(Data(Json(Position { lsn: point.position })))
 }
 
 /// With its URL, if the caller may have that.

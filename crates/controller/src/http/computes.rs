@@ -7,8 +7,9 @@ use silt_base::Error;
 use silt_wire::protocol::compute::ComputeInfo;
 use utoipa_axum::routes;
 
+use super::confirmation::{Data, DataReply, Live, LiveReply};
 use super::extract::{Body, BranchName, OnBranch, TenantName};
-use super::{Reply, Routes, Shared};
+use super::{Routes, Shared};
 use crate::branches::Occasion;
 use crate::rows::{self, Receipt};
 
@@ -23,11 +24,11 @@ pub fn routes() -> Routes {
 /// Shows a branch's writer. Fails with `not_found` while the branch is asleep.
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/compute", tag = "computes",
     params(TenantName, BranchName), responses((status = OK, body = Compute)))]
-async fn get_compute(State(controller): State<Shared>, on: OnBranch) -> Reply<Compute> {
+async fn get_compute(State(controller): State<Shared>, on: OnBranch) -> DataReply<Compute> {
     let branch = controller.branches.get(on.path()).await?;
     let writer = controller.computes.writer(branch.timeline).await?;
     let writer = writer.ok_or_else(|| Error::not_found(format_args!("{} is asleep", on.path())))?;
-    Ok(Json(show(&on, &writer, controller.computes.inspect(&writer).await?)))
+    Ok(Data(Json(show(&on, &writer, controller.computes.inspect(&writer).await?))))
 }
 
 /// Wakes a branch, as a connection would.
@@ -38,7 +39,7 @@ async fn start_compute(
     State(controller): State<Shared>,
     on: OnBranch,
     Body(wanted): Body<StartCompute>,
-) -> Reply<Compute> {
+) -> LiveReply<Compute> {
     let rows = &controller.rows;
     let (compute, info) = if wanted.takeover {
         // Its receipt names no body, or a controller of Silt 0.2 would refuse a repeat.
@@ -61,7 +62,7 @@ async fn start_compute(
         };
         rows.answer(request, wake).await?
     };
-    Ok(Json(show(&on, &compute, info)))
+    Ok(Live(Json(show(&on, &compute, info))))
 }
 
 /// Stops a branch's computes, the read-only ones too. The next connection starts a new one.
@@ -72,22 +73,22 @@ async fn stop_compute(
     State(controller): State<Shared>,
     on: OnBranch,
     Body(wanted): Body<StopCompute>,
-) -> Reply<Done> {
+) -> LiveReply<Done> {
     let request = on.call.request.with_body(&wanted);
     let stop = || controller.branches.stop(on.path(), wanted.kill, request);
     // It has stopped all the same, so this is no refusal of the request.
     controller.rows.answer(request, stop).await?.map_or(Ok(()), Err)?;
-    Ok(Json(Done {}))
+    Ok(Live(Json(Done {})))
 }
 
 /// Gives the end of a branch's Postgres log, without waking it. Only operators get more than what
 /// the tenant's own sessions logged.
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/logs", tag = "computes",
     params(TenantName, BranchName), responses((status = OK, body = ServerLog)))]
-async fn get_logs(State(controller): State<Shared>, on: OnBranch) -> Reply<ServerLog> {
+async fn get_logs(State(controller): State<Shared>, on: OnBranch) -> DataReply<ServerLog> {
     let branch = controller.branches.get(on.path()).await?;
     on.call.caller.require_access(&branch)?;
-    Ok(Json(controller.server_logs.read(branch.timeline_ref(), on.call.caller).await?))
+    Ok(Data(Json(controller.server_logs.read(branch.timeline_ref(), on.call.caller).await?)))
 }
 
 fn show(on: &OnBranch, compute: &rows::Compute, info: ComputeInfo) -> Compute {

@@ -1,54 +1,84 @@
 //! Holds back an answer that tells of a change until no older copy of the catalog can pass for current.
+//!
+//! Every answer waits, unless its handler returns it as [`Live`] or as [`Data`].
 
 use std::collections::BTreeSet;
 
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use silt_api::SHOW_UNCONFIRMED;
-use silt_base::Result;
+use silt_base::{Error, Result};
 
 use super::{Refusal, Shared};
 use crate::rows::{Decision, Read};
 
-/// The last segments of the paths of operations that act on running nodes. An old catalog undoes
-/// nothing that they promise, and some must work while object storage is down.
-const ACTIONS: [&str; 9] =
-    ["start", "stop", "vouch", "evict", "warm", "scrub", "upload", "cleanup", "{piece}"];
-/// Likewise of reads that measure, or show how the nodes are doing. They go by what is in effect.
-const LIVE_READS: [&str; 7] =
-    ["storage", "cleanup", "residency", "authority", "nodes", "held-logs", "stranded-timelines"];
-/// Likewise of reads that lead to a branch's data. They show no settings, so they wait for none.
-const DATA_READS: [&str; 6] = ["url", "lsn", "{key}", "export", "compute", "logs"];
+/// An answer that waits for nothing. It is for operations that act on running nodes, measure, or show
+/// how the nodes are doing. An old catalog undoes nothing that they promise, and some must work
+/// while object storage is down.
+pub struct Live<T>(pub T);
+
+/// The answer to a read that leads to a branch's data. It shows no settings, so it waits for no
+/// change of those.
+pub struct Data<T>(pub T);
+
+pub type LiveReply<T> = Result<Live<Json<T>>, Live<Refusal>>;
+pub type DataReply<T> = Result<Data<Json<T>>, Data<Refusal>>;
+
+/// What must be confirmed before an answer is given. It travels with the response.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Needs {
+    #[default]
+    Everything,
+    AllButSettings,
+    Nothing,
+}
+
+impl<T: IntoResponse> IntoResponse for Live<T> {
+    fn into_response(self) -> Response {
+        (Extension(Needs::Nothing), self.0).into_response()
+    }
+}
+
+impl<T: IntoResponse> IntoResponse for Data<T> {
+    fn into_response(self) -> Response {
+        (Extension(Needs::AllButSettings), self.0).into_response()
+    }
+}
+
+impl From<Error> for Live<Refusal> {
+    fn from(error: Error) -> Self {
+        Self(error.into())
+    }
+}
+
+impl From<Error> for Data<Refusal> {
+    fn from(error: Error) -> Self {
+        Self(error.into())
+    }
+}
 
 /// A change waits even if it wrote nothing. That may be a repeat, and the controller that made the
 /// change may have died before this step. A repeat without a key learns the outcome from a refusal.
 pub async fn confirm_changes(
     State(controller): State<Shared>,
-    path: MatchedPath,
     request: Request,
     next: Next,
 ) -> Response {
-    let last = path.as_str().rsplit('/').next().unwrap_or_default();
     let is_read = request.method().is_safe();
     let takes_unconfirmed = request.headers().get(SHOW_UNCONFIRMED).is_some_and(|it| it == "true");
-    let is_exempt = match is_read {
-        true => takes_unconfirmed || LIVE_READS.contains(&last),
-        false => ACTIONS.contains(&last),
-    };
     let ((response, reads), decision) = Decision::of(Read::all_of(next.run(request))).await;
     let status = response.status();
-    // A rescue's repeat succeeds. Its conflicts say what to do first, also while witnesses are silent.
-    let tells_outcome = status.is_success()
-        || status == StatusCode::NOT_FOUND
-        || status == StatusCode::CONFLICT && last != "rescue";
-    if is_exempt || !tells_outcome {
+    let needs: Needs = response.extensions().get().copied().unwrap_or_default();
+    let tells_outcome =
+        status.is_success() || matches!(status, StatusCode::NOT_FOUND | StatusCode::CONFLICT);
+    if needs == Needs::Nothing || !tells_outcome || is_read && takes_unconfirmed {
         return response;
     }
-    let shows_settings = !DATA_READS.contains(&last);
     let outcome = match is_read {
-        true => confirm_shown(&controller, &reads, shows_settings).await,
+        true => confirm_shown(&controller, &reads, needs == Needs::Everything).await,
         false => controller
             .bootstrap
             .rollback_guard
@@ -75,4 +105,38 @@ async fn confirm_shown(
              --unconfirmed, or send the header `{SHOW_UNCONFIRMED}: true`"
         ))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::Ordering::SeqCst;
+
+    use axum::body::Body;
+    use axum::routing::post;
+    use axum::{Router, middleware};
+    use tower::ServiceExt;
+
+    use super::*;
+    use crate::tests::faulty_store::FaultyStore;
+    use crate::tests::fixture::Fixture;
+
+    #[tokio::test]
+    async fn an_answer_is_confirmed_unless_its_handler_says_otherwise_whatever_its_path() {
+        let store = Arc::new(FaultyStore::default());
+        let fixture = Fixture::with_objects(store.clone()).await;
+        let controller = Arc::new(fixture.another_controller());
+        controller.bootstrap.check_catalog().await.unwrap();
+        let refuse = async || -> LiveReply<()> { Err(Error::not_found("no such thing").into()) };
+        let router = Router::new()
+            .route("/replica/start", post(async || Json(())))
+            .route("/live", post(async || Live(Json(()))))
+            .route("/live-refusal", post(refuse))
+            .route_layer(middleware::from_fn_with_state(controller, confirm_changes));
+        store.is_full.store(true, SeqCst);
+        for (path, status) in [("/replica/start", 503), ("/live", 200), ("/live-refusal", 404)] {
+            let request = Request::post(path).body(Body::empty()).unwrap();
+            assert_eq!(router.clone().oneshot(request).await.unwrap().status(), status, "{path}");
+        }
+    }
 }

@@ -11,8 +11,9 @@ use silt_base::Result;
 use silt_wire::protocol::control::LogReport;
 use utoipa_axum::routes;
 
+use super::confirmation::{Live, LiveReply};
 use super::extract::Operator;
-use super::{Reply, Routes, Shared};
+use super::{Routes, Shared};
 use crate::rows::{Timeline, TimelineRef};
 
 const LOGS_MAX: usize = 20;
@@ -24,7 +25,7 @@ pub fn routes() -> Routes {
 /// Lists the largest logs that acceptors keep, and what keeps each from being trimmed.
 #[utoipa::path(get, path = "/v1/held-logs", tag = "nodes",
     responses((status = OK, body = HeldLogs)))]
-async fn list_held_logs(State(controller): State<Shared>, _: Operator) -> Reply<HeldLogs> {
+async fn list_held_logs(State(controller): State<Shared>, _: Operator) -> LiveReply<HeldLogs> {
     let mut reports: Vec<_> = (controller.nodes.roster().all())
         .filter(|node| !node.is_down())
         .flat_map(|node| node.status.largest_logs.clone())
@@ -33,7 +34,7 @@ async fn list_held_logs(State(controller): State<Shared>, _: Operator) -> Reply<
     let mut seen = HashSet::new();
     let largest = reports.iter().filter(|report| seen.insert(report.timeline)).take(LOGS_MAX);
     let logs = try_join_all(largest.map(|report| explain(&controller, report))).await?;
-    Ok(Json(HeldLogs { logs: logs.into_iter().flatten().collect() }))
+    Ok(Live(Json(HeldLogs { logs: logs.into_iter().flatten().collect() })))
 }
 
 /// `None` for a deleted timeline, whose log is about to go.

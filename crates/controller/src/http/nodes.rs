@@ -15,6 +15,7 @@ use silt_wire::protocol::log;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::confirmation::{Live, LiveReply};
 use super::extract::{Body, Call, NoFields, Operator, Path};
 use super::{Reply, Routes, Shared};
 use crate::cluster::hosts;
@@ -44,10 +45,10 @@ struct Named {
 
 /// Lists the nodes.
 #[utoipa::path(get, path = "/v1/nodes", tag = "nodes", responses((status = OK, body = Nodes)))]
-async fn list_nodes(State(controller): State<Shared>, _: Operator) -> Reply<Nodes> {
+async fn list_nodes(State(controller): State<Shared>, _: Operator) -> LiveReply<Nodes> {
     let known = Vec::from_iter(controller.nodes.roster().all().cloned());
     let nodes = try_join_all(known.into_iter().map(|node| show(&controller, node))).await?;
-    Ok(Json(Nodes { nodes }))
+    Ok(Live(Json(Nodes { nodes })))
 }
 
 /// Starts to move a node's work to others. It is done when the node's state is `drained`.
@@ -84,7 +85,7 @@ async fn vouch_for_node(
     Operator(call): Operator,
     Path(named): Path<Named>,
     Body(vouch): Body<Vouch>,
-) -> Reply<Node> {
+) -> LiveReply<Node> {
     let name = named.node.parse()?;
     let node = controller.nodes.roster().get(name).cloned();
     let Some((member, node)) = node.and_then(|node| Some((node.row.member()?, node))) else {
@@ -102,7 +103,7 @@ async fn vouch_for_node(
     });
     let boot = record.await?;
     log::Client::new(controller.node.dialer(), name).vouch(member, Some(boot)).await?;
-    Ok(Json(show(&controller, node).await?))
+    Ok(Live(Json(show(&controller, node).await?)))
 }
 
 /// Says that one run of a compute host has ended, so that no rotation or disposable fork waits for it.

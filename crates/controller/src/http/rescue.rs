@@ -2,13 +2,16 @@
 
 use axum::Json;
 use axum::extract::State;
+use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use silt_api::{List, ListQuery, Rescue, Rescued, Stranded};
+use silt_base::ErrorKind;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::confirmation::{Live, LiveReply};
 use super::extract::{Body, Operator, Path, Query};
-use super::{Reply, Routes, Shared, list};
+use super::{Refusal, Routes, Shared, list};
 use crate::rows::{AuditEntry, Timeline, TimelineRef};
 
 pub fn routes() -> Routes {
@@ -33,12 +36,12 @@ async fn list_stranded(
     State(controller): State<Shared>,
     _: Operator,
     Query(query): Query<ListQuery>,
-) -> Reply<List<Stranded>> {
+) -> LiveReply<List<Stranded>> {
     let name = |timeline: &Timeline| timeline.reference().to_string();
     let stranded = |timeline| controller.rescuer.is_stranded(&timeline).then_some(timeline);
     let Json(List { items, next }) =
-        list(&controller.rows, &query, Timeline::named, name, stranded).await?;
-    Ok(Json(List { items: controller.rescuer.describe(items).await?, next }))
+        list(&controller.rows, &query, Timeline::named, name, stranded).await.map_err(Live)?;
+    Ok(Live(Json(List { items: controller.rescuer.describe(items).await?, next })))
 }
 
 /// Gives up a stranded timeline's missing acceptors, and any commits that only they have.
@@ -52,14 +55,20 @@ async fn rescue_timeline(
     Operator(call): Operator,
     Path(ids): Path<Ids>,
     Body(agreed): Body<Rescue>,
-) -> Reply<Rescued> {
+) -> Result<Response, Refusal> {
     let timeline = TimelineRef { tenant: ids.tenant_id.parse()?, id: ids.timeline.parse()? };
     let row = controller.rows.get(&Timeline::at(timeline)).await?;
-    let kept_through = controller.rescuer.rescue(timeline, &agreed).await?;
+    let kept_through = match controller.rescuer.rescue(timeline, &agreed).await {
+        // A repeat succeeds. Conflicts say what to do first, also while witnesses are silent.
+        Err(advice) if advice.kind() == ErrorKind::Conflict => {
+            return Ok(Live(Refusal(advice)).into_response());
+        }
+        rescued => rescued?,
+    };
     if let Some(Timeline { tenant, id, .. }) = row {
         let entry = AuditEntry::new(Some(call.caller), "timeline.rescue", id).of(&tenant);
         let entry = entry.with_detail(format_args!("kept through {kept_through}"));
         controller.rows.write(|transaction| entry.record(transaction)).await?;
     }
-    Ok(Json(Rescued { kept_through }))
+    Ok(Json(Rescued { kept_through }).into_response())
 }

@@ -8,8 +8,9 @@ use silt_base::{Error, Result};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::confirmation::{Data, DataReply, Live, LiveReply};
 use super::extract::{Body, BranchName, NoFields, OnBranch, OnTenant, Path, Query, TenantName};
-use super::{Reply, Routes, Shared};
+use super::{Routes, Shared};
 use crate::rows::Timeline;
 
 pub fn routes() -> Routes {
@@ -37,12 +38,12 @@ async fn get_page(
     on: OnBranch,
     Path(page): Path<PageKey>,
     Query(query): Query<AtQuery>,
-) -> Reply<Page> {
+) -> DataReply<Page> {
     // Raw pages bypass Postgres's own permissions.
     on.call.caller.require_operator()?;
     let key = silt_postgres::key::parse(&page.key).map_err(Error::not_found)?;
     let (.., point) = controller.branches.resolve(on.path(), query.at).await?;
-    Ok(Json(controller.inspector.page(&point, key).await?))
+    Ok(Data(Json(controller.inspector.page(&point, key).await?)))
 }
 
 /// Has every shard upload a branch up to its head, without waiting for that to be due.
@@ -52,10 +53,10 @@ async fn upload_branch(
     State(controller): State<Shared>,
     on: OnBranch,
     _: Body<NoFields>,
-) -> Reply<Uploaded> {
+) -> LiveReply<Uploaded> {
     on.call.caller.require_operator()?;
     let timeline = controller.branches.timeline(on.path()).await?;
-    Ok(Json(upload(&controller, &timeline).await?))
+    Ok(Live(Json(upload(&controller, &timeline).await?)))
 }
 
 /// Uploads and cleans a branch and its ancestors, without waiting for that to be due.
@@ -65,7 +66,7 @@ async fn clean_branch(
     State(controller): State<Shared>,
     on: OnBranch,
     _: Body<NoFields>,
-) -> Reply<Cleaned> {
+) -> LiveReply<Cleaned> {
     on.call.caller.require_operator()?;
     let timeline = controller.branches.timeline(on.path()).await?;
     let mut own = None;
@@ -74,16 +75,16 @@ async fn clean_branch(
         let kept = controller.cleaner.clean(timeline, true).await?;
         own.get_or_insert(Cleaned { horizon: kept.horizon, points: kept.points.len() as u64 });
     }
-    Ok(Json(own.expect("an ancestry holds the timeline itself")))
+    Ok(Live(Json(own.expect("an ancestry holds the timeline itself"))))
 }
 
 /// Shows how far the cleanups of a branch and its ancestors have come, those that fell due included.
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/cleanup", tag = "storage",
     params(TenantName, BranchName), responses((status = OK, body = CleanupProgress)))]
-async fn get_cleanup(State(controller): State<Shared>, on: OnBranch) -> Reply<CleanupProgress> {
+async fn get_cleanup(State(controller): State<Shared>, on: OnBranch) -> LiveReply<CleanupProgress> {
     on.call.caller.require_operator()?;
     let timeline = controller.branches.timeline(on.path()).await?;
-    Ok(Json(controller.cleaner.progress(&timeline).await?))
+    Ok(Live(Json(controller.cleaner.progress(&timeline).await?)))
 }
 
 /// Has page servers download a branch and keep it on their disks, as a fork or a wake of it would.
@@ -94,21 +95,21 @@ async fn warm_branch(
     State(controller): State<Shared>,
     on: OnBranch,
     _: Body<NoFields>,
-) -> Reply<Residency> {
+) -> LiveReply<Residency> {
     on.call.caller.require_operator()?;
     let timeline = controller.branches.timeline(on.path()).await?;
     let lineage = controller.history.ancestry(&timeline).await?.lineage();
     let routes = controller.shards.routes(lineage.tenant).await?;
     controller.shards.residency.warm(&lineage, &routes).await?;
-    Ok(Json(controller.shards.residency.report(lineage.tenant, &routes).await))
+    Ok(Live(Json(controller.shards.residency.report(lineage.tenant, &routes).await)))
 }
 
 /// Shows how much of a tenant is on page servers' disks.
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/residency", tag = "storage", params(TenantName),
     responses((status = OK, body = Residency)))]
-async fn get_residency(State(controller): State<Shared>, on: OnTenant) -> Reply<Residency> {
+async fn get_residency(State(controller): State<Shared>, on: OnTenant) -> LiveReply<Residency> {
     let routes = controller.shards.routes(on.tenant.facts.id).await?;
-    Ok(Json(controller.shards.residency.report(on.tenant.facts.id, &routes).await))
+    Ok(Live(Json(controller.shards.residency.report(on.tenant.facts.id, &routes).await)))
 }
 
 async fn upload(controller: &Shared, timeline: &Timeline) -> Result<Uploaded> {

@@ -8,6 +8,7 @@ use silt_api::{
 };
 use utoipa_axum::routes;
 
+use super::confirmation::{Live, LiveReply};
 use super::extract::{Body, NoFields, OnTenant, Operator, Path, Query, TenantName};
 use super::{Reply, Routes, Shared, list};
 use crate::rows::{self, Sanitized};
@@ -116,8 +117,8 @@ async fn delete_unused_tenant(
 /// Adds up what a tenant keeps in object storage.
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/storage", tag = "tenants", params(TenantName),
     responses((status = OK, body = Storage)))]
-async fn get_storage(State(controller): State<Shared>, on: OnTenant) -> Reply<Storage> {
-    Ok(Json(controller.inspector.storage(&on.tenant).await?))
+async fn get_storage(State(controller): State<Shared>, on: OnTenant) -> LiveReply<Storage> {
+    Ok(Live(Json(controller.inspector.storage(&on.tenant).await?)))
 }
 
 /// Checks that every object that a tenant's branches can reach exists and is intact.
@@ -127,9 +128,9 @@ async fn scrub_tenant(
     State(controller): State<Shared>,
     on: OnTenant,
     _: Body<NoFields>,
-) -> Reply<Scrub> {
+) -> LiveReply<Scrub> {
     on.call.caller.require_operator()?;
-    Ok(Json(controller.inspector.scrub(&on.tenant).await?))
+    Ok(Live(Json(controller.inspector.scrub(&on.tenant).await?)))
 }
 
 /// Drops a tenant from the caches of compute hosts and page servers, as if it had long been idle.
@@ -139,12 +140,12 @@ async fn evict_tenant(
     State(controller): State<Shared>,
     on: OnTenant,
     _: Body<NoFields>,
-) -> Reply<Done> {
+) -> LiveReply<Done> {
     on.call.caller.require_operator()?;
     // Hosts first, since their fills would bring it back to page servers.
     controller.computes.evict(on.tenant.facts.id).await?;
     controller.shards.forget(on.tenant.facts.id, None).await?;
-    Ok(Json(Done {}))
+    Ok(Live(Json(Done {})))
 }
 
 pub fn show(tenant: rows::Tenant) -> Tenant {

@@ -12,6 +12,7 @@ use silt_base::{Error, ImageId};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::confirmation::{Data, Live, LiveReply};
 use super::extract::{self, BranchName, NoFields, OnBranch, Operator, Path, Query, TenantName};
 use super::{Refusal, Reply, Routes, Shared, tenants};
 
@@ -72,13 +73,13 @@ async fn import_piece(
     _: Operator,
     Path(PieceName { id, piece }): Path<PieceName>,
     body: Body,
-) -> Reply<Done> {
+) -> LiveReply<Done> {
     let body = body.into_data_stream().map_err(Error::invalid);
     // In a task of its own, so that it cleans up after a client that disconnects.
     let store =
         tokio::spawn(async move { controller.transfers.import_piece(id, piece, body).await });
     store.await.map_err(Error::internal)??;
-    Ok(Json(Done {}))
+    Ok(Live(Json(Done {})))
 }
 
 /// Makes a tenant of an import that has all its pieces.
@@ -116,7 +117,7 @@ async fn export_branch(
     State(controller): State<Shared>,
     on: OnBranch,
     Query(query): Query<AtQuery>,
-) -> Result<impl IntoResponse, Refusal> {
+) -> Result<Data<impl IntoResponse>, Data<Refusal>> {
     // Raw files bypass Postgres's own permissions.
     on.call.caller.require_operator()?;
     let mut archive = controller.transfers.export(on.path(), query.at).await?;
@@ -125,5 +126,6 @@ async fn export_branch(
         (CONTENT_LENGTH, archive.length.to_string()),
         (HeaderName::from_static(EXPORTED_LSN), archive.lsn.to_string()),
     ];
-    Ok((headers, Body::from_stream(stream::poll_fn(move |waker| archive.chunks.poll_recv(waker)))))
+    let body = Body::from_stream(stream::poll_fn(move |waker| archive.chunks.poll_recv(waker)));
+    Ok(Data((headers, body)))
 }
