@@ -7,15 +7,19 @@ Sessions ended, unlogged tables were emptied, and an asynchronous commit was los
 
 **Cause.** The fork believed the acceptors' count of the writer's silence. A member that has never heard the writer counts from the start of its own process.
 
-**Fix.** That count is enough only if a quorum remembers the writer. Otherwise the controller too must have found the host silent or broken for 8 s.
+**Fix.** That count is enough if a quorum remembers the writer, or if the members are the timeline's first. Otherwise the controller must itself have seen
+these members in office 8 s earlier, so that they have missed the writer for that long as members. An acceptor keeps an idle timeline in memory for 8 s, not 6,
+so that to forget a writer never makes its silence seem long enough too early.
+
+The first fix asked instead whether the controller had missed the host for 8 s. A host that is cut off from the controller still serves its clients, and passes that test.
+A pause of 6 s on top of the cut, during such a move, got its writer fenced.
 
 | Also weighed | Why not |
 |---|---|
-| Have new members count from when they joined | settling and moving a sleeping log would wait, and acceptors of 0.2 keep the old meaning |
+| Have new members count from when they joined | settling and moving a sleeping log would wait, and older acceptors keep the old meaning |
 | Believe any one member that has heard the writer | it may be the one that the writer could not reach |
+| Watch for 8 s whatever the members | acceptors forget an idle writer once its WAL is uploaded, so most forks of a parent whose host has died would wait |
 
-**Cost.** If most acceptors and the controller have just restarted, a fork of a parent whose host is dead waits until that controller has listened for 8 s.
+**Cost.** If a parent's host is dead, its log has ever moved and most of its acceptors do not remember the writer, the first fork waits 8 s. `silt` repeats it for 10.
 
-**Not covered.** A host that has been cut off from the controller for 8 s counts as silent, so a short pause on top of that, during such a move, can still get its writer fenced.
-
-**Test.** `a_fork_does_not_fence_a_host_that_pauses_briefly_while_its_acceptors_are_replaced`.
+**Tests.** `a_fork_does_not_fence_a_host_that_pauses_briefly_while_its_acceptors_are_replaced`, and the end of `new_acceptors_that_never_heard_a_silent_host_do_not_hide_them`.

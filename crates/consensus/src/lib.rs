@@ -44,3 +44,7 @@ pub const BATCH_BYTES: usize = 4 << 20;
 
 /// A writer that no acceptor has heard for this long counts as gone, and its log may be settled.
 pub const WRITER_SILENCE: std::time::Duration = std::time::Duration::from_secs(3);
+
+/// A writer that no acceptor has heard for this long may be fenced for the sake of a fork. It is
+/// about to give up by itself by then, and a client has not stopped repeating its fork.
+pub const WRITER_GONE_AFTER: std::time::Duration = std::time::Duration::from_secs(8);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use silt_base::{Lsn, Member, Result, Term};
+use silt_base::{Generation, Lsn, Member, Result, Term};
 use silt_consensus::quorum::{self, Statuses};
 use silt_consensus::{Candidacy, Claim, Goal, Status, TermLsn, UnsavedCommits};
 
@@ -19,6 +19,8 @@ pub struct Head {
     pub unsaved: UnsavedCommits,
     /// No writer had been elected in a later term.
     pub term: Term,
+    /// That of the members that were asked. Zero if the log has none.
+    pub generation: Generation,
     /// How long ago any acceptor that answered has last heard a writer.
     pub silence: Duration,
     /// Whether a quorum remembers a writer. Otherwise `silence` may be only the age of processes that
@@ -31,8 +33,8 @@ pub struct Head {
 impl From<Lsn> for Head {
     fn from(end: Lsn) -> Self {
         let (unsaved, silence) = (UnsavedCommits::None, Duration::MAX);
-        let (saved, term) = (end.into(), Term(0));
-        Self { saved, unsaved, term, silence, is_silence_witnessed: false, claim: None }
+        let (saved, term, generation) = (end.into(), Term(0), Generation(0));
+        Self { saved, unsaved, term, generation, silence, is_silence_witnessed: false, claim: None }
     }
 }
 
@@ -98,6 +100,7 @@ impl Log {
             saved: with_author.unwrap_or(position.into()),
             unsaved: UnsavedCommits::beyond(position, operation.membership(), statuses),
             term: statuses.values().map(|it| it.history.term()).max().unwrap_or_default(),
+            generation: operation.membership().generation,
             silence: statuses.values().map(|it| it.silence).min().unwrap_or_default(),
             is_silence_witnessed: quorum::is_reached(operation.membership(), statuses, remembers),
             claim: operation.claim().cloned(),

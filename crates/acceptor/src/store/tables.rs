@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use silt_base::{Lsn, Member, Result, TenantId, Term};
-use silt_consensus::{Acceptor, Record, Recovery, WRITER_SILENCE};
+use silt_consensus::{Acceptor, Record, Recovery, WRITER_GONE_AFTER};
 use tokio::sync::watch;
 
 use super::LogId;
@@ -21,8 +21,8 @@ use super::witnessed::Pauses;
 use crate::journal::Span;
 
 /// A timeline that holds nothing leaves memory after this long. When its writer was last heard is
-/// then forgotten, so the writer must count as silent by then.
-pub(super) const IDLE_AFTER: Duration = WRITER_SILENCE.saturating_mul(2);
+/// then forgotten, so the writer must count as gone by then.
+pub(super) const IDLE_AFTER: Duration = WRITER_GONE_AFTER;
 
 /// A timeline in memory, with what is known of it but never stored.
 pub struct Resident {

@@ -156,11 +156,6 @@ impl Known {
         self.is_down() && !self.is_heard()
     }
 
-    /// How long it has been silent or broken.
-    pub fn missed_for(&self) -> Duration {
-        if self.is_broken() { self.absence } else { self.silence }
-    }
-
     /// Whether it may just have failed. New work then goes to others, if there are any.
     pub fn is_overdue(&self) -> bool {
         self.has_missed_ping || self.silence >= PROMPT_WITHIN

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use silt_base::{Error, ErrorKind, Result, TimelineId, planted};
+use silt_base::{Error, ErrorKind, Result, TimelineId};
 
 use super::Computes;
 use crate::rows::Compute;
@@ -10,8 +10,6 @@ use crate::rows::Compute;
 /// A fork waits this long for a word from its parent's host.
 const SILENT_AFTER: Duration = Duration::from_millis(750);
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// The longest that a host seems to be away in a test of brief pauses, on however slow a machine.
-const BRIEF_PAUSE: Duration = Duration::from_secs(6);
 
 impl Computes {
     /// For a step that must go on whether or not this succeeds.
@@ -21,12 +19,6 @@ impl Computes {
         {
             tracing::debug!(%error, %timeline, "asynchronous commits may be unsaved");
         }
-    }
-
-    pub fn host_missed_for(&self, writer: &Compute) -> Duration {
-        let missed =
-            self.nodes.roster().get(writer.host).map_or(Duration::MAX, |it| it.missed_for());
-        if planted::is_on("hosts-pause-briefly") { missed.min(BRIEF_PAUSE) } else { missed }
     }
 
     /// Fails with `NotFound` if its host says that it does not write, and with `Busy` if it is slow.

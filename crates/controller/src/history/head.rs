@@ -3,18 +3,17 @@
 //! Silence proves nothing. Either a quorum rules out a later commit, or the writer's host saves what
 //! it has, or the writer is fenced, so that its own branch lacks those commits too, as after a crash.
 
-use std::time::Duration;
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
 
 use futures::TryFutureExt;
-use silt_base::{Error, ErrorKind, Lsn, Result, Term, TimelineId, planted};
-use silt_consensus::{TermLsn, UnsavedCommits};
+use silt_base::{Error, ErrorKind, Generation, Lsn, Result, Term, TimelineId, planted};
+use silt_consensus::{TermLsn, UnsavedCommits, WRITER_GONE_AFTER};
 use silt_log_client::{Head, Log};
 
 use super::History;
 use crate::rows::{Compute, Slot, Timeline};
 
-/// A writer is about to give up by itself by then, and a client has not stopped repeating its fork.
-const WRITER_GONE_AFTER: Duration = Duration::from_secs(8);
 /// How long acceptors are awaited by a caller that can do without them.
 const SHORT_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -100,17 +99,36 @@ impl History {
     }
 
     async fn head_without_host(&self, log: &Log, writer: &Compute, silence: Error) -> Result<Head> {
+        let asked = Instant::now();
         let head = log.head_in_detail().await?;
+        let members_for = self.members_for(writer.timeline.id, head.generation, asked);
         if log.rules_out_unsaved_commits(&head).await {
             Ok(head)
         } else if head.silence >= WRITER_GONE_AFTER
-            && (head.is_silence_witnessed
-                || self.computes.host_missed_for(writer) >= WRITER_GONE_AFTER)
+            && (head.is_silence_witnessed || members_for >= WRITER_GONE_AFTER)
         {
             log.depose_writer_of(&head).or_else(|error| head_after_failed_fence(log, error)).await
         } else {
             Err(may_be_unsaved(&silence.context(writer.host)))
         }
+    }
+
+    /// For how long, at least, the members of `generation` had been in office when they were `asked`.
+    /// A member that has never heard the writer counts its silence from the start of its own process,
+    /// so only this much of that count says anything about the writer.
+    fn members_for(
+        &self,
+        timeline: TimelineId,
+        generation: Generation,
+        asked: Instant,
+    ) -> Duration {
+        // No writer has known any others.
+        if generation == Generation(1) {
+            return Duration::MAX;
+        }
+        let now = || Ok::<_, Infallible>(Instant::now());
+        let Ok(first_seen) = self.members_seen.get_or_insert_with(&(timeline, generation), now);
+        asked.saturating_duration_since(first_seen)
     }
 }
 

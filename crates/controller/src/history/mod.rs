@@ -13,7 +13,7 @@ mod pins;
 mod times;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub use ancestry::Ancestry;
 use futures::future::try_join_all;
@@ -22,7 +22,7 @@ pub use pages::Pages;
 pub use pins::{add_fork, put_fork, release_pin};
 use quick_cache::sync::Cache;
 use silt_api::{At, Timestamp};
-use silt_base::{Error, ErrorKind, Lsn, Result, Shard, Term, TimelineId, planted};
+use silt_base::{Error, ErrorKind, Generation, Lsn, Result, Shard, Term, TimelineId, planted};
 use silt_consensus::TermLsn;
 use silt_consensus::reconfiguration::is_running;
 use silt_log_client::Log;
@@ -85,6 +85,8 @@ pub struct History {
     forks: Cache<TimelineId, (Lsn, Option<TimelineRef>)>,
     /// Heads whose writer can add nothing more, and whether that took a fence, which may have moved them.
     settled: Cache<head::Abandoned, bool>,
+    /// When this controller first found a timeline with these members while its writer's host was silent.
+    members_seen: Cache<(TimelineId, Generation), Instant>,
 }
 
 impl History {
@@ -105,6 +107,7 @@ impl History {
             search,
             forks: Cache::new(FORKS_REMEMBERED),
             settled: Cache::new(HEADS_REMEMBERED),
+            members_seen: Cache::new(HEADS_REMEMBERED),
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use silt_api::CreateBranch;
-use silt_testkit::{Builder, Cluster, Session, Signal, send_signal, until};
+use silt_testkit::{Builder, Cluster, PATIENCE, Session, Signal, send_signal, until};
 use tokio::time::{sleep, timeout};
 
 /// Its Postgres flushes such commits only every ten seconds, unless it is made to.
@@ -166,29 +166,38 @@ async fn new_acceptors_that_never_heard_a_silent_host_do_not_hide_them() {
     let starts = async || cluster.try_silt("compute start shop/fork").await.code == Some(0);
     until("the host is heard again", starts).await;
     assert_fork_is_like_main(&cluster).await;
+
+    // Members that have forgotten a host that stays away fence it in the end.
+    cluster.kill_node("compute-1").await;
+    restart(&cluster, &others).await;
+    api.retrying_for(PATIENCE)
+        .create_branch("shop", &CreateBranch::fork("late", "main"))
+        .await
+        .unwrap();
 }
 
-/// A new member counts the writer's silence from the start of its own process. However long the
-/// drains take on this machine, the controller takes the pause for the same brief one.
+/// A new member counts the writer's silence from the start of its own process, and a host that the
+/// controller has long missed may only be cut off from it. So until those members have been in office
+/// for a while, nothing tells this pause from a brief one, however long it is.
 #[tokio::test]
 async fn a_fork_does_not_fence_a_host_that_pauses_briefly_while_its_acceptors_are_replaced() {
     let builder = slow_to_flush().arguments("--acceptors 6").keeping_frozen_sessions();
     let builder = builder.setting("SILT_QUORUM_PATIENCE", "9m").setting("SILT_DOWN_AFTER", "9m");
-    let cluster = builder.also_planting("hosts-pause-briefly").start().await;
-    let long_enough_to_fence = sleep(Duration::from_secs(8));
+    let cluster = builder.start().await;
     let (api, others) = (cluster.api().await, ["acceptor-4", "acceptor-5", "acceptor-6"]);
     try_join_all(others.map(|node| api.drain_node(node))).await.unwrap();
     let (cluster, main) = shop_in(cluster).await;
-    long_enough_to_fence.await;
     try_join_all(others.map(|node| api.resume_node(node))).await.unwrap();
     main.execute(SEED).await;
     cluster.pause_node("compute-1");
+    let long_enough_to_fence = sleep(Duration::from_secs(10));
     try_join_all(ACCEPTORS.map(|node| api.drain_node(node))).await.unwrap();
     for node in ACCEPTORS {
         cluster.silt(&format!("node drain {node}")).await;
     }
-    let once = api.retrying_for(Duration::ZERO);
-    let fork = once.create_branch("shop", &CreateBranch::fork("fork", "main")).await;
+    long_enough_to_fence.await;
+    let (once, wanted) = (api.retrying_for(Duration::ZERO), CreateBranch::fork("fork", "main"));
+    let fork = once.create_branch("shop", &wanted).await;
     cluster.resume_node("compute-1");
     assert!(fork.is_err(), "only a fence can have let it succeed");
     main.execute(SEED).await;
