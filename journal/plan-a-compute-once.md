@@ -46,3 +46,11 @@ The counts of round trips in `end_to_end/costs` are the same, and so are the fil
 overtaken is refused before a host is looked for. A read-only login to a tenant over its storage limit gets its running compute from the look-up, without a wake.
 
 Other transactions, such as a reset's, still ask acceptors inside their closures.
+
+## What an answer waits for
+
+`http/confirmation.rs` had three lists of the last segments of URLs, so a new endpoint that ended in `start` would have skipped the witnesses unnoticed. Now a handler returns
+`Live(..)` or `Data(..)`, and any other answer is confirmed. The wrappers go around refusals too, since `silt compute stop` must say "not found" while object storage is down.
+A refusal from before the handler, such as of an unknown tenant, is now confirmed on every path.
+
+A fork and a drop still note the commit that decided them in a task-local `Decision`. As a returned value it would lose its guard: any later read of a branch or a tenant voids it.

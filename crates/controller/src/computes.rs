@@ -20,6 +20,7 @@ use silt_wire::protocol::compute::{self, ComputeInfo, ServerLog};
 use silt_wire::protocol::control::ComputeAdvice;
 use silt_wire::{Dialer, Role};
 
+pub use self::lost_readers::stray_readers;
 pub use self::stops::Unlogged;
 use crate::cluster::{Nodes, Shards};
 use crate::history;
@@ -113,32 +114,35 @@ impl Computes {
     }
 
     /// Runs `seal` and kills the timeline's computes, where their hosts answer promptly: writers at
-    /// once, and read-only computes only if it succeeds. Their leases stay.
+    /// once, and read-only computes only if it succeeds. Their leases stay. Also returns the
+    /// read-only computes that it has not killed, if it could list them.
     pub async fn kill_while_sealing(
         &self,
         timeline: TimelineId,
         seal: impl Future<Output = Result<Head>>,
-    ) -> Result<Head> {
+    ) -> (Result<Head>, Option<Vec<Compute>>) {
         let kill_writers = async {
-            let slots = self.rows.all(Slot::of(timeline)).await.unwrap_or_default();
+            let slots = self.rows.all(Slot::of(timeline)).await.ok();
             let (readers, writers): (Vec<_>, Vec<_>) = slots
                 .iter()
+                .flatten()
                 .flat_map(Slot::computes)
                 .cloned()
                 .partition(|compute| !compute.is_writer());
             let kill = async |writer: &Compute| self.kill(writer).await.map(|()| writer.id);
-            (readers, join_all(writers.iter().map(kill)).await)
+            (slots.is_some().then_some(readers), join_all(writers.iter().map(kill)).await)
         };
         let (end, (readers, killed)) = tokio::join!(seal, kill_writers);
-        if end.is_ok() {
-            join_all(readers.iter().map(|reader| self.kill(reader))).await;
-        }
+        let survivors = match readers {
+            Some(readers) if end.is_ok() => Some(self.kill_readers(readers).await),
+            readers => readers,
+        };
         if let Ok(Head { claim: Some(claim), .. }) = &end
             && !killed.contains(&Ok(claim.holder.compute))
         {
             Box::pin(self.outlast_holder(claim)).await;
         }
-        end
+        (end, survivors)
     }
 
     /// Succeeds only if no writer of `timeline` runs anywhere. Leases do not tell, since that of a

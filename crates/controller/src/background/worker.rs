@@ -132,6 +132,11 @@ impl Worker {
             if let Err(error) = queue::mend(&self.rows).await {
                 tracing::warn!(%error, "cannot look through the tasks");
             }
+            let strays =
+                self.reclaimer.computes.end_stray_readers(Key::all(), "a branch has changed");
+            if let Err(error) = strays.await {
+                tracing::warn!(%error, "cannot stop a read-only compute");
+            }
             if let Err(error) = self.delete_old_receipts().await {
                 tracing::warn!(%error, "cannot delete old receipts");
             }

@@ -6,7 +6,8 @@
 //! 2. The log is sealed on a majority, which fences every writer for good, and its computes stop.
 //!    Until that succeeds, read-only computes go on and may start. Where the old state lives on,
 //!    its writer first stops cleanly.
-//! 3. A transaction moves the name and ends the timeline.
+//! 3. A transaction moves the name and ends the timeline. It records the read-only computes that were
+//!    not reached, since no seal stops those. The request then waits for their hosts.
 //!
 //! Step 2 is left out in two cases. An operator has written the acceptors off. Or nothing of the
 //! log's tail is wanted, most acceptors are on other disks, and every compute host has ended its
@@ -23,17 +24,25 @@ use super::protection::{check_unprotected, renew};
 use super::undelete::queue_cleanups;
 use super::{BranchPath, Branches, delete_branch, name_for_old_state, put_branch, taken};
 use crate::cluster::placement;
+use crate::computes::stray_readers;
 use crate::history::{self, Point};
 use crate::rows::{
     Branch, BranchId, Change, Clock, DeletedBranch, DeletedTenant, Eras, Now, PreviousHistory,
-    Receipt, RequestId, Row, Safeguards, Tenant, TenantFacts, Timeline, TimelineRef, Transaction,
-    Work, WriteOff,
+    Receipt, RequestId, Row, Safeguards, StrayReaders, Tenant, TenantFacts, Timeline, TimelineRef,
+    Transaction, Work, WriteOff,
 };
 
 /// How long a seal is tried that is expected to fail.
 const HOPELESS_PATIENCE: Duration = Duration::from_millis(500);
 const WAITS: &str =
     "the change will finish once the branch's writer can be fenced, or after `silt rescue`";
+
+/// Whether a change that is finished has left [`StrayReaders`].
+#[derive(PartialEq, Eq)]
+pub(super) enum Strays {
+    None,
+    Possible,
+}
 
 impl Branches {
     /// Until when the tenant keeps a branch that is deleted now, if that `is_kept` at all.
@@ -81,7 +90,8 @@ impl Branches {
             path.audit(request, "branch.reset").with_detail(detail).record(&transaction);
             Ok(receipt)
         });
-        path.check_same(&begin.await?, self.get(path).await?)
+        let reset = path.check_same(&begin.await?, self.get(path).await?)?;
+        self.end_stray_readers(path, "is reset").await.map(|()| reset)
     }
 
     /// Returns the restored branch, and the one that keeps the state before.
@@ -130,7 +140,16 @@ impl Branches {
         let (name, annex) = &begin.await?;
         let (branch, kept) =
             (path.check_same(annex, self.get(path).await?)?, BranchPath { name, ..path });
-        Ok((branch, kept.check_same(annex, self.get(kept).await?)?))
+        let kept = kept.check_same(annex, self.get(kept).await?)?;
+        let done = format!("is restored, and its former state is {name}");
+        self.end_stray_readers(path, &done).await.map(|()| (branch, kept))
+    }
+
+    /// Succeeds once no read-only URL works that a change of `path` has voided. `done` says what
+    /// has become of the branch, whether or not this succeeds.
+    pub(super) async fn end_stray_readers(&self, path: BranchPath<'_>, done: &str) -> Result<()> {
+        let strays = StrayReaders::of_branch(&path.tenant.facts.name, path.name);
+        Box::pin(self.computes.end_stray_readers(strays, &format!("{path} {done}"))).await
     }
 
     /// Takes steps 2 and 3 of the branch's change, if it has one.
@@ -142,43 +161,63 @@ impl Branches {
         let Some(branch) = &branch.filter(|branch| branch.change.is_some()) else { return Ok(()) };
         // Without its row, the timeline was ended and reclaimed after the branch was read.
         match self.rows.get(&Timeline::at(branch.timeline_ref())).await? {
-            Some(old) => self.seal_and_move(branch, &old).await,
+            Some(old) => self.seal_and_move(branch, &old).await.map(drop),
             None => Ok(()),
         }
     }
 
     /// `branch` has its change recorded, and `old` is its timeline as of then or later.
-    pub(super) async fn seal_and_move(&self, branch: &Branch, old: &Timeline) -> Result<()> {
+    pub(super) async fn seal_and_move(&self, branch: &Branch, old: &Timeline) -> Result<Strays> {
         if keeps_old_state(branch) && branch.change != Some(Change::Rescue) {
             Box::pin(self.computes.stop_before_seal(old.id)).await?;
         }
-        // A compute that cannot be stopped is fenced all the same, and is stopped on reclaiming.
-        let end = self.computes.kill_while_sealing(old.id, self.seal(old)).await;
+        // A new reader touches the branch's row. So if that is read before the readers are listed,
+        // the commit shows that the list is whole.
+        let mut attempts = self.rows.speculative().attempts();
+        let mut transaction = attempts.begin().await?;
+        transaction.prefetch(branch.key()).await?;
+        // A writer that cannot be stopped is fenced all the same, and is stopped on reclaiming.
+        let (end, mut readers) = self.computes.kill_while_sealing(old.id, self.seal(old)).await;
         Box::pin(self.end_sole_writer(branch, old, &end)).await?;
-        let (end, key, rows) = (&end.map(|it| it.saved), &branch.key(), self.rows.speculative());
+        let (end, key) = (&end.map(|it| it.saved), &branch.key());
         let earlier = &match keeps_old_state(branch) {
             true => Vec::new(),
             false => Box::pin(self.history.earlier_timelines(branch, old)).await?,
         };
-        let finish = rows.transact(|transaction| async move {
-            match tokio::try_join!(transaction.get(key), transaction.prefetch(old.key()))?.0 {
-                Some(now) if now.timeline == branch.timeline && now.change == branch.change => {
-                    let end = match end {
-                        Err(error) if self.is_tail_unwanted(&transaction, &now, old).await? => {
-                            self.fence_without_quorum(old, error.clone()).await.context(WAITS)?;
-                            transaction.put(&Work::Seal(old.reference()).backstop());
-                            self.history.uploads(old).await?.everywhere().into()
-                        }
-                        end => end.clone().context(WAITS)?,
-                    };
-                    queue_cleanups(&transaction, earlier);
-                    self.move_name(&transaction, now, end).await
-                }
-                _ => Ok(()),
+        let strays = loop {
+            let finish = async {
+                let now =
+                    tokio::try_join!(transaction.get(key), transaction.prefetch(old.key()))?.0;
+                let is_same =
+                    |it: &Branch| it.timeline == branch.timeline && it.change == branch.change;
+                let Some(now) = now.filter(is_same) else { return Ok(Strays::Possible) };
+                let end = match end {
+                    Err(error) if self.is_tail_unwanted(&transaction, &now, old).await? => {
+                        self.fence_without_quorum(old, error.clone()).await.context(WAITS)?;
+                        transaction.put(&Work::Seal(old.reference()).backstop());
+                        self.history.uploads(old).await?.everywhere().into()
+                    }
+                    end => end.clone().context(WAITS)?,
+                };
+                let leased = match readers.take() {
+                    Some(listed) => listed,
+                    None => self.computes.kill_readers(self.computes.readers(old.id).await?).await,
+                };
+                let ending = history::row_of(&transaction, old.reference()).await?;
+                let strays =
+                    stray_readers(&now.name, &ending, &leased).inspect(|it| transaction.put(it));
+                queue_cleanups(&transaction, earlier);
+                self.move_name(&transaction, now, end).await?;
+                Ok(strays.map_or(Strays::None, |_| Strays::Possible))
+            };
+            if let Some(strays) = attempts.unless_stale(&transaction, finish.await).await?
+                && attempts.commit(&transaction).await?
+            {
+                break strays;
             }
-        });
-        finish.await?;
-        Box::pin(self.history.drop_if_unclaimed(earlier)).await
+            (transaction, readers) = (attempts.begin().await?, None);
+        };
+        Box::pin(self.history.drop_if_unclaimed(earlier)).await.map(|()| strays)
     }
 
     pub(super) async fn seal(&self, timeline: &Timeline) -> Result<Head> {

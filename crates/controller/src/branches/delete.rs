@@ -3,12 +3,13 @@
 use silt_api::Timestamp;
 use silt_base::{Error, ErrorKind, Result, TenantId};
 
-use super::change::record;
+use super::change::{Strays, record};
 use super::protection::check_unprotected;
 use super::{BranchPath, Branches};
+use crate::computes::stray_readers;
 use crate::history;
 use crate::rows::{
-    AuditEntry, Branch, Change, Decision, Receipt, RequestId, Timeline, Transaction,
+    AuditEntry, Branch, Change, Decision, Receipt, RequestId, StrayReaders, Timeline, Transaction,
 };
 
 /// Why Silt deletes a branch that nobody named.
@@ -65,16 +66,24 @@ impl Branches {
                 let (decision, guard) =
                     (Decision(self.rows.commits()), self.history.search.rollback_guard.clone());
                 tokio::spawn(async move { guard.confirm_through(Some(decision)).await });
-                self.seal_and_move(&branch, &timeline).await?;
+                if self.seal_and_move(&branch, &timeline).await? == Strays::Possible {
+                    self.end_stray_readers(path, "is deleted").await?;
+                }
                 if purge_at.is_none() {
                     decision.note();
                 }
                 Ok(purge_at)
             }
             Ok((None, purge_at)) => {
-                self.finish_change(path.tenant.facts.id, path.name).await.map(|()| purge_at)
+                self.finish_change(path.tenant.facts.id, path.name).await?;
+                self.end_stray_readers(path, "is deleted").await.map(|()| purge_at)
             }
-            Err(error) if purge && error.kind() == ErrorKind::NotFound => {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                // Whoever deletes it again would take this for the end of its URLs.
+                self.end_stray_readers(path, "is deleted").await?;
+                if !purge {
+                    return Err(error);
+                }
                 let deleted = self.kept_as(path, None).await?.ok_or(error)?;
                 request.caller.require_right_to_purge(&deleted.branch)?;
                 Err(Error::conflict(format_args!(
@@ -84,6 +93,21 @@ impl Branches {
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// For a branch that stays on its timeline while its tenant is deleted. Its computes have been stopped.
+    pub async fn record_stray_readers(&self, branch: &Branch) -> Result<()> {
+        let timeline = self.rows.get(&Timeline::at(branch.timeline_ref())).await?;
+        match timeline.and_then(|it| stray_readers(&branch.name, &it, &[])) {
+            Some(strays) => self.rows.write(|transaction| transaction.put(&strays)).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Succeeds once no read-only URL of the deleted tenant `name` works.
+    pub async fn end_stray_readers_of_tenant(&self, name: &str) -> Result<()> {
+        let done = format!("{name} is deleted");
+        self.computes.end_stray_readers(StrayReaders::of_tenant(name), &done).await
     }
 
     /// Deletes the branch if its time to live has run out.

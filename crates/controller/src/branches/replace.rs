@@ -141,6 +141,6 @@ impl Branches {
         if !matches!(tokio::time::timeout(RECORD_PATIENCE, record).await, Ok(Ok(()))) {
             tracing::warn!(%path, "only the catalog knows of this load until its next snapshot");
         }
-        Ok(replaced)
+        self.end_stray_readers(path, "is replaced").await.map(|()| replaced)
     }
 }

@@ -9,6 +9,8 @@ use silt_base::{ComputeId, Error, Result};
 use super::{BranchPath, Branches};
 use crate::rows::{Branch, Receipt, RequestId, Row, Slot, Timeline, TimelineRef, Token, Work};
 
+const DONE: &str = "has new passwords";
+
 impl Branches {
     pub async fn rotate_passwords(
         &self,
@@ -54,9 +56,9 @@ impl Branches {
         }
         // No task need wait for their hosts, whose next report has them stopped.
         if let Some(timeline) = self.rows.get(&Timeline::at(branch.timeline_ref())).await? {
-            self.computes.end_lost_readers(&timeline).await?;
+            self.computes.end_lost_readers(&timeline, &format!("{path} {DONE}")).await?;
         }
-        Ok(branch)
+        self.end_stray_readers(path, DONE).await.map(|()| branch)
     }
 
     /// Stops the `old` computes and fences every writer from before them, but spares later ones.

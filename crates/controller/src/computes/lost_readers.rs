@@ -1,16 +1,35 @@
 //! Read-only computes whose leases have ended without their hosts' word.
 //!
 //! They ask no acceptor, so nothing fences them, and a gateway that remembers a login still finds them.
+//! So a request that voids their URLs takes effect at once, but succeeds only once their hosts have answered.
 
 use futures::future::join_all;
-use silt_base::{Error, Result};
+use silt_base::{Error, Result, TimelineId};
 use silt_wire::protocol::compute;
 
 use super::{Computes, PROMPT_ANSWER};
-use crate::rows::{Compute, EndedBoot, LostReader, Node, Row, Timeline, Transaction};
+use crate::rows::{
+    Compute, EndedBoot, Key, LostReader, Node, Row, Slot, StrayReaders, Timeline, Transaction,
+};
 
 /// Beyond so many, a timeline forgets those whose hosts are back, and so have been told to stop them.
 const REMEMBERED: usize = 16;
+
+/// The readers of `timeline` that may outlive the URLs of `branch`: its lost ones, and `leased`.
+pub fn stray_readers(
+    branch: &str,
+    timeline: &Timeline,
+    leased: &[Compute],
+) -> Option<StrayReaders> {
+    let leased = leased.iter().map(|it| LostReader { id: it.id, host: it.host });
+    let readers = Vec::from_iter(timeline.lost_readers.iter().copied().chain(leased));
+    (!readers.is_empty()).then(|| StrayReaders {
+        tenant: timeline.tenant.name.clone(),
+        branch: branch.into(),
+        timeline: timeline.id,
+        readers,
+    })
+}
 
 impl Computes {
     /// Belongs in the transaction that ends the lease.
@@ -33,14 +52,26 @@ impl Computes {
         Ok(())
     }
 
-    /// Succeeds once none of them can answer a client.
-    pub async fn end_lost_readers(&self, timeline: &Timeline) -> Result<()> {
+    /// The read-only computes that have leases on `timeline`.
+    pub async fn readers(&self, timeline: TimelineId) -> Result<Vec<Compute>> {
+        let slots = self.rows.all(Slot::of(timeline)).await?;
+        Ok(slots.iter().flat_map(Slot::computes).filter(|it| !it.is_writer()).cloned().collect())
+    }
+
+    /// Kills `readers` where their hosts answer promptly, and returns the others. All keep their leases.
+    pub async fn kill_readers(&self, readers: Vec<Compute>) -> Vec<Compute> {
+        let kill = async |reader: Compute| self.kill(&reader).await.is_err().then_some(reader);
+        join_all(readers.into_iter().map(kill)).await.into_iter().flatten().collect()
+    }
+
+    /// Succeeds once no lost reader of `timeline` can answer a client. A failure begins with `done`,
+    /// which says what has taken effect all the same.
+    pub async fn end_lost_readers(&self, timeline: &Timeline, done: &str) -> Result<()> {
         let readers = &timeline.lost_readers;
         if readers.is_empty() {
             return Ok(());
         }
-        let ends = join_all(readers.iter().map(|reader| self.end_lost_reader(reader))).await;
-        ends.into_iter().collect::<Result<()>>()?;
+        self.end_all(readers, done).await?;
         let forget = self.rows.transact(|transaction| async move {
             if let Some(mut now) = transaction.get(&timeline.key()).await? {
                 now.lost_readers.retain(|it| !readers.contains(it));
@@ -51,16 +82,42 @@ impl Computes {
         forget.await
     }
 
-    async fn end_lost_reader(&self, &LostReader { id, host }: &LostReader) -> Result<()> {
+    /// Like [`Self::end_lost_readers`], for the rows under `prefix`.
+    pub async fn end_stray_readers(&self, prefix: Key<StrayReaders>, done: &str) -> Result<()> {
+        let end = async |strays: &StrayReaders| {
+            self.end_all(&strays.readers, done).await?;
+            let forget = self.rows.transact(|transaction| async move {
+                if transaction.get(&strays.key()).await?.as_ref() == Some(strays) {
+                    transaction.delete(strays.key());
+                }
+                Ok(())
+            });
+            forget.await
+        };
+        join_all(self.rows.all(prefix).await?.iter().map(end)).await.into_iter().collect()
+    }
+
+    async fn end_all(&self, readers: &[LostReader], done: &str) -> Result<()> {
+        join_all(readers.iter().map(|it| self.end_lost_reader(it, done)))
+            .await
+            .into_iter()
+            .collect()
+    }
+
+    async fn end_lost_reader(
+        &self,
+        &LostReader { id, host }: &LostReader,
+        done: &str,
+    ) -> Result<()> {
         // A host is removed only after it is switched off.
         let Some(Node { boot, .. }) = self.rows.get(&Node::at(host)).await? else { return Ok(()) };
         let client = compute::Client::new(&self.dialer, host).with_timeout(PROMPT_ANSWER);
         match self.nodes.unless_down(host, client.stop(id, true)).await {
             Err(error) if self.rows.get(&EndedBoot::at(host, boot)).await?.is_none() => {
                 Err(Error::unavailable(format_args!(
-                    "the passwords are new, but an old read-only URL may still work on {host} \
-                     ({error}); repeat this once that host is back; if its machine is off for \
-                     certain, an operator can run `silt node declare-off {host} {boot}`"
+                    "{done}, but an old read-only URL may still work on {host} until a controller \
+                     reaches that host again ({error}); if its machine is off for certain, an \
+                     operator can run `silt node declare-off {host} {boot}`"
                 )))
             }
             _ => Ok(()),

@@ -6,7 +6,7 @@ use silt_base::{BootId, ComputeId, NodeName, TimelineId};
 use silt_wire::ComputeMode;
 use silt_wire::protocol::control::Placement;
 
-use super::{Key, Pin, Row, TimelineRef};
+use super::{Key, LostReader, Pin, Row, TimelineRef};
 
 /// A compute that may be running. While a writer's row exists, the timeline's horizon rises only
 /// to a floor that its host has reported. A read-only compute holds a [`Pin`] instead.
@@ -101,5 +101,34 @@ impl Row for Slot {
 
     fn key(&self) -> Key<Self> {
         Self::at(self.timeline, self.mode)
+    }
+}
+
+/// Read-only computes that may still run, although their branch was deleted or has left their
+/// timeline. This outlasts the timeline's row, and goes once their hosts have answered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StrayReaders {
+    /// The names in their URLs.
+    pub tenant: String,
+    pub branch: String,
+    pub timeline: TimelineId,
+    pub readers: Vec<LostReader>,
+}
+
+impl StrayReaders {
+    pub fn of_tenant(tenant: &str) -> Key<Self> {
+        Key::new(format_args!("{tenant}/"))
+    }
+
+    pub fn of_branch(tenant: &str, branch: &str) -> Key<Self> {
+        Key::new(format_args!("{tenant}/{branch}/"))
+    }
+}
+
+impl Row for StrayReaders {
+    const TABLE: &str = "stray-readers";
+
+    fn key(&self) -> Key<Self> {
+        Key::new(format_args!("{}/{}/{}", self.tenant, self.branch, self.timeline))
     }
 }

@@ -37,9 +37,13 @@ impl Tenants {
             let facts = tenant.facts.clone();
             Ok(Some((Some(facts), record_deletion(&transaction, tenant, purge, request))))
         });
-        match begin.await? {
-            Some((Some(facts), purge_at)) => self.finish_deletion(&facts).await.map(|()| purge_at),
-            Some((None, purge_at)) => Ok(purge_at),
+        let begun = begin.await?;
+        if let Some((Some(facts), _)) = &begun {
+            self.finish_deletion(facts).await?;
+        }
+        self.branches.end_stray_readers_of_tenant(name).await?;
+        match begun {
+            Some((_, purge_at)) => Ok(purge_at),
             None if purge && self.kept_as(name, None).await?.is_some() => {
                 Err(Error::conflict(format_args!(
                     "no tenant is called {name} now. To purge one that was deleted under that name, \
@@ -56,8 +60,10 @@ impl Tenants {
         let marked = self.rows.get(&Tenant::at(&facts.name)).await?.filter(is_marked);
         let Some(purge_at) = marked.map(|tenant| tenant.policy.purge_at) else { return Ok(()) };
         if purge_at.is_some() {
-            let fence =
-                |branch| async move { self.branches.suspend_with_tenant(facts, &branch).await };
+            let fence = |branch| async move {
+                self.branches.suspend_with_tenant(facts, &branch).await?;
+                self.branches.record_stray_readers(&branch).await
+            };
             let branches = self.rows.scan(Branch::of(facts.id));
             branches.try_for_each_concurrent(BRANCHES_AT_ONCE, fence).await?;
         } else {

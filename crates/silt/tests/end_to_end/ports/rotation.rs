@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use silt_api::{At, RestoreBranch};
+use silt_base::ErrorKind;
 use silt_testkit::{Cluster, PATIENCE, Session, eventually, postgres_program, run};
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
@@ -66,6 +68,55 @@ async fn a_rotation_succeeds_only_once_it_has_reached_every_read_only_compute() 
     cluster.kill_node("controller-1").await;
     reader.try_rows("select").await.unwrap_err();
     assert!(Session::try_connect(&old).await.is_err(), "the old password opens the past");
+}
+
+#[tokio::test]
+async fn whatever_voids_a_read_only_url_succeeds_only_once_it_has_reached_that_compute() {
+    let cluster = Cluster::builder().embedded().setting("SILT_REMEMBER_LOGINS_FOR", "1day");
+    let cluster = cluster.start().await;
+    cluster.create_tenant("shop").await;
+    cluster.silt("tenant create closed").await;
+    for name in ["deleted", "reset", "restored", "unread"] {
+        cluster.silt(&format!("branch create shop/{name}")).await;
+    }
+    let mut readers = Vec::new();
+    for branch in ["shop/deleted", "shop/reset", "shop/restored", "closed/main"] {
+        let url = cluster.url(&format!("{branch} --at {}", cluster.lsn(branch).await)).await;
+        readers.push((Session::connect(&url).await, url));
+    }
+    let restore =
+        RestoreBranch { at: At::Position(cluster.lsn("shop/restored").await), keep_as: None };
+    cluster.lose_touch_with_host("compute-1").await;
+
+    // Each is repeated under its own key, and so after its timeline has been reclaimed.
+    let api = cluster.api().await.retrying_for(Duration::from_secs(2));
+    let (deleted, reset, restored, closed) = tokio::join!(
+        api.delete_branch("shop", "deleted"),
+        api.reset_branch("shop", "reset"),
+        api.restore_branch("shop", "restored", &restore),
+        api.delete_tenant("closed"),
+    );
+    let (again, rotated) =
+        tokio::join!(api.delete_branch("shop", "deleted"), api.rotate_password("shop", "reset"));
+    for outcome in [deleted, reset.map(drop), restored.map(drop), closed, again, rotated.map(drop)]
+    {
+        let refusal = outcome.unwrap_err().to_string();
+        assert!(refusal.contains("may still work on compute-1"), "{refusal}");
+    }
+    let api = api.retrying_for(PATIENCE);
+    api.delete_branch("shop", "unread").await.unwrap();
+
+    cluster.resume_node("compute-1");
+    for gone in [api.delete_branch("shop", "deleted").await, api.delete_tenant("closed").await] {
+        assert_eq!(gone.unwrap_err().kind(), ErrorKind::NotFound);
+    }
+    api.reset_branch("shop", "reset").await.unwrap();
+    api.rotate_password("shop", "restored").await.unwrap();
+    cluster.kill_node("controller-1").await;
+    for (reader, url) in readers {
+        reader.try_rows("select").await.unwrap_err();
+        assert!(Session::try_connect(&url).await.is_err(), "{url} still opens");
+    }
 }
 
 #[tokio::test]
