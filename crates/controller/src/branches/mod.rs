@@ -5,6 +5,7 @@ mod delete;
 mod late_seals;
 mod legacy;
 mod logins;
+mod moving;
 mod past;
 mod protection;
 mod quota;
