@@ -32,8 +32,26 @@ reading Postgres's source, and none was timed.
 - **A crash leaves no record.** The next compute knows it by WAL of its own timeline that does not end in a marker. A fork at that same LSN has the rows, which
   its parent did have there. To empty them too, the catalog would have to say so, and one LSN would show two states.
 
+## How a fork knows
+
+A fork of a changed parent should stop it first, or name its empty tables, and no other fork may wait for that check.
+
+| Option | Verdict |
+|---|---|
+| Ask the parent's host, or a page server, beside the acceptors | Every fork would wait for the slower of the two, and for a silent one |
+| A mark in the catalog, from the host's reports | It comes too late for a script that fills a table and forks at once, and no commit may wait for a controller. Chosen only for forks of the past |
+| **The acceptors pass on the writer's word** | Chosen for the head. They already do so for asynchronous commits, and the word arrives with the record itself |
+
+That word is the two highest bits of the number that names the last asynchronous commit. A field of its own would have needed a second version of the compact
+messages. Acceptors keep the greatest number, so "saved" is a third state above "changed".
+
+A client that has just closed its connection still has a backend for a moment. A fixed wait for that would slow every fork of a busy parent, so the host polls its
+copies of the sockets, and waits only if all clients have hung up.
+
 ## Not covered
 
+- A fork of the past goes without the warning in the moment before a controller has heard of the timeline's first change. So does a fork of a crashed
+  branch that the acceptors have forgotten, whose own tables are empty too.
 - Functions for superusers that change a page and release their lock at once, such as those of `pg_surgery`. A fork has the page as it was saved.
 - Another session can read an unlogged sequence's new value in the moment between a draw and the drawing session's next reply.
 

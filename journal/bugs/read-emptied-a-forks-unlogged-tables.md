@@ -6,7 +6,8 @@
 
 **Cause.** Saved unlogged pages counted only while the stop's marker was the last record, and a start writes a checkpoint.
 
-**Fix.** [The first change to any unlogged relation is logged](../unlogged-rows-in-forks.md), and only that record or a crash voids the saved rows.
+**Fix.** [The first change to any unlogged relation is logged](../unlogged-rows-in-forks.md), and only that record or a crash voids the saved rows. A fork first stops
+a parent that has changed one and has no session. Otherwise its answer names the empty tables.
 
 **Cost.** See that entry. It needs cluster version 7.
 

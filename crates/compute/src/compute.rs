@@ -41,6 +41,8 @@ const VACUUM_CHECK: Duration = Duration::from_secs(5);
 const REPAIR_RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// Ingest goes on after this.
 const INGEST_AHEAD_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a backend has to notice that its client has hung up.
+const HANG_UP_PATIENCE: Duration = Duration::from_millis(500);
 const STORAGE_CHECK_PATIENCE: Duration = Duration::from_millis(1500);
 
 /// What a host lends to each of its computes.
@@ -263,6 +265,17 @@ impl Compute {
     pub async fn can_stop_cleanly(&self) -> bool {
         OptionFuture::from(self.clean_stop().as_ref().map(CleanStop::is_possible)).await
             != Some(false)
+    }
+
+    /// Begins a clean stop, unless it has a client or could not save its unlogged data now.
+    pub async fn close_if_unused(&self) {
+        let sessions = &self.sessions;
+        if sessions.are_abandoned()
+            && timeout(HANG_UP_PATIENCE, sessions.cut_off()).await.is_ok()
+            && self.can_stop_cleanly().await
+        {
+            sessions.close_if_idle(Duration::ZERO);
+        }
     }
 
     /// Ends the compute. Returns once it can neither answer a client nor write WAL.

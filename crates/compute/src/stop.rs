@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use silt_base::{Error, Result};
+use silt_consensus::Unlogged;
 use silt_log_client::Writer;
 use silt_postgres::directory::{RelationPath, StopLog};
 use silt_postgres::page::{PAGE_BYTES, Page};
@@ -81,7 +82,12 @@ impl CleanStop<'_> {
         self.postmaster.shut_down();
         let save = async {
             let appended = self.append_leftovers().await;
-            self.writer.wait_saved(self.writer.end()).await.and(appended)
+            if self.writer.wait_saved(self.writer.end()).await.and(appended)? {
+                // Forks would otherwise go on asking page servers whether they lack those rows.
+                self.writer.note_unlogged(Unlogged::Saved);
+                self.writer.confirm().await.ok();
+            }
+            Ok(())
         };
         self.postmaster.termination.interrupt(save).await?
     }
@@ -98,10 +104,18 @@ impl CleanStop<'_> {
         flushed.map_err(Error::unavailable)?
     }
 
-    async fn append_leftovers(&self) -> Result<()> {
+    /// Returns whether it has told the acceptors of changes to unlogged relations.
+    async fn append_leftovers(&self) -> Result<bool> {
+        let is_unlogged =
+            |(_, it): &(String, Leftover)| matches!(it, Leftover::UnloggedFile { .. });
+        let mut has_told = false;
         let mut list = self.requests.next_leftovers().await;
         let mut log = self.requests.snapshot.stop_log(self.wal.end_at_shutdown()?);
         while !list.is_empty() {
+            if self.requests.snapshot.logs_unlogged_changes() && list.iter().any(is_unlogged) {
+                self.writer.note_unlogged(Unlogged::Changed);
+                has_told = true;
+            }
             let pages = try_join_all(list.iter().map(|(path, it)| self.page_of(path, it))).await?;
             for ((path, leftover), page) in list.iter().zip(pages) {
                 add(&mut log, path, leftover, &page)?;
@@ -110,7 +124,7 @@ impl CleanStop<'_> {
             *self.advanced_at.lock() = Some(Instant::now());
             list = self.requests.next_leftovers().await;
         }
-        self.append(log.finish(self.are_indexes_sound)).await
+        self.append(log.finish(self.are_indexes_sound)).await.map(|()| has_told)
     }
 
     /// Each key is read before its one record is made, so it does not matter if the floor rises.

@@ -12,7 +12,7 @@ use silt_base::{Generation, Lsn, Member, Membership, Term, planted};
 
 use crate::{
     Action, Backpressure, Claim, Intent, Outcome, RUN_BYTES_MAX, RecoveryStatus, Reply, Request,
-    Status, TermHistory, TimelineState, WRITER_SILENCE,
+    Status, TermHistory, TimelineState, WRITER_SILENCE, WriterNews,
 };
 
 /// All that an acceptor keeps of one timeline, apart from the log's bytes. The default is a
@@ -200,7 +200,7 @@ impl Acceptor {
             commit: self.commit,
             end: self.end,
             silence: context.silence,
-            asynchronous_commit: Lsn::ZERO,
+            news: WriterNews::default(),
             room: context.room,
             recovery_status: RecoveryStatus::default(),
         }

@@ -22,7 +22,7 @@ mod uptime;
 pub mod witness;
 
 pub use acceptor::{Acceptor, Head, Record, RequestContext, Step};
-pub use asynchronous::UnsavedCommits;
+pub use asynchronous::{Unlogged, UnsavedCommits, WriterNews};
 pub use candidacy::Candidacy;
 pub use client::{Client, Goal, OperationOutcome, Proposer, QuorumOperation};
 pub use history::{LastLogPosition, TermHistory, TermLsn};

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_base::{Lsn, Member, Membership, Term};
 
-use crate::{DiskWatermark, LastLogPosition, RecoveryStatus, TermHistory};
+use crate::{DiskWatermark, LastLogPosition, RecoveryStatus, TermHistory, WriterNews};
 
 /// Numbers one client's requests in the order sent, so a reply shows how recent it is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,8 +39,8 @@ pub struct Request {
     pub marks: Vec<DiskWatermark>,
     /// Whether the client is a writer, as opposed to someone who reads or repairs its log.
     pub from_writer: bool,
-    /// From a writer: the end of the last commit that returns without waiting to be saved.
-    pub asynchronous_commit: Lsn,
+    /// From a writer: what its saved WAL lacks.
+    pub news: WriterNews,
     pub action: Action,
 }
 
@@ -48,8 +48,8 @@ impl Request {
     /// The only request of a client that is no writer and has seen nothing before.
     pub fn lone(to: Member, start: Lsn, membership: Arc<Membership>, action: Action) -> Self {
         let (id, marks) = (RequestId::FIRST, Vec::new());
-        let asynchronous_commit = Lsn::ZERO;
-        Self { id, to, start, membership, marks, from_writer: false, asynchronous_commit, action }
+        let news = WriterNews::default();
+        Self { id, to, start, membership, marks, from_writer: false, news, action }
     }
 }
 
@@ -138,9 +138,9 @@ pub struct Status {
     pub end: Lsn,
     /// How long ago a writer was last heard.
     pub silence: Duration,
-    /// The furthest [`Request::asynchronous_commit`] of that writer. The server sets it, and keeps it
-    /// only in memory: it is [`Lsn::MAX`] until that writer is heard.
-    pub asynchronous_commit: Lsn,
+    /// The latest [`Request::news`] of that writer. The server sets it, and keeps it
+    /// only in memory: it is [`WriterNews::UNKNOWN`] until that writer is heard.
+    pub news: WriterNews,
     pub room: Backpressure,
     /// The server sets it, with [`crate::TimelineRecovery::qualify`].
     pub recovery_status: RecoveryStatus,

@@ -178,6 +178,16 @@ impl Service for Controller {
         Ok(furthest)
     }
 
+    async fn note_unlogged_change(
+        &self,
+        caller: &Principal,
+        tenant: TenantId,
+        id: TimelineId,
+    ) -> Result<()> {
+        caller.require(&[Role::Compute])?;
+        self.branches.note_unlogged_change(crate::rows::TimelineRef { tenant, id }).await
+    }
+
     async fn report_computes(
         &self,
         caller: &Principal,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use silt_base::{Generation, Lsn, Member, Result, Term};
 use silt_consensus::quorum::{self, Statuses};
-use silt_consensus::{Candidacy, Claim, Goal, Status, TermLsn, UnsavedCommits};
+use silt_consensus::{Candidacy, Claim, Goal, Status, TermLsn, UnsavedCommits, WriterNews};
 
 use crate::Log;
 
@@ -17,6 +17,8 @@ pub struct Head {
     /// With the term that wrote up to there.
     pub saved: TermLsn,
     pub unsaved: UnsavedCommits,
+    /// Whether an acceptor remembers that the writer has changed an unlogged relation, and not saved it.
+    pub has_unlogged_changes: bool,
     /// No writer had been elected in a later term.
     pub term: Term,
     /// That of the members that were asked. Zero if the log has none.
@@ -34,7 +36,16 @@ impl From<Lsn> for Head {
     fn from(end: Lsn) -> Self {
         let (unsaved, silence) = (UnsavedCommits::None, Duration::MAX);
         let (saved, term, generation) = (end.into(), Term(0), Generation(0));
-        Self { saved, unsaved, term, generation, silence, is_silence_witnessed: false, claim: None }
+        Self {
+            saved,
+            unsaved,
+            has_unlogged_changes: false,
+            term,
+            generation,
+            silence,
+            is_silence_witnessed: false,
+            claim: None,
+        }
     }
 }
 
@@ -70,7 +81,7 @@ impl Log {
         let has_no_more = |it: Status| {
             it.membership.generation <= membership.generation
                 && it.end <= end
-                && (it.asynchronous_commit <= end || it.asynchronous_commit == Lsn::MAX)
+                && it.news.asynchronous_commit() <= Some(end)
         };
         let replies = self.poll_everyone(&membership);
         replies.all(|reply| ready(reply.is_some_and(|it| has_no_more(it.status)))).await
@@ -95,10 +106,11 @@ impl Log {
         let (position, statuses) = (outcome.position, operation.statuses());
         let with_author = Some(operation.term_lsn()).filter(|it| it.position == position);
         let remembers =
-            |it: &Member| statuses.get(it).is_some_and(|it| it.asynchronous_commit < Lsn::MAX);
+            |it: &Member| statuses.get(it).is_some_and(|it| it.news != WriterNews::UNKNOWN);
         Ok(Head {
             saved: with_author.unwrap_or(position.into()),
             unsaved: UnsavedCommits::beyond(position, operation.membership(), statuses),
+            has_unlogged_changes: statuses.values().any(|it| it.news.has_unlogged_changes()),
             term: statuses.values().map(|it| it.history.term()).max().unwrap_or_default(),
             generation: operation.membership().generation,
             silence: statuses.values().map(|it| it.silence).min().unwrap_or_default(),

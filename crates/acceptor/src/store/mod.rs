@@ -53,7 +53,7 @@ use silt_base::{
 use silt_consensus::enrolment::DiskPast;
 use silt_consensus::{
     Acceptor, Backpressure, DiskWatermark, Reply, Request, RequestContext, Status, Step,
-    TimelineRecovery,
+    TimelineRecovery, WriterNews,
 };
 use tables::{Resident, Tables};
 use tokio::sync::watch;
@@ -103,23 +103,23 @@ struct Draft {
     room_for_repairs: Backpressure,
     heard_writer: bool,
     /// As in a [`Resident`].
-    asynchronous_commit: (Term, Lsn),
+    news: (Term, WriterNews),
     timeline_recovery: TimelineRecovery,
 }
 
 impl Draft {
     fn handle(&mut self, request: Request, context: &RequestContext) -> Step {
         let asked = request.membership.clone();
-        let told = request.asynchronous_commit;
+        let told = request.news;
         let mut step = self.acceptor.handle(request, context);
         if let Some(reply) = &mut step.reply {
             // A candidate may give up, and leave the writer before it to go on.
             if step.heard_writer && reply.status.follows(reply.status.promised) {
                 let told = (reply.status.promised, told);
-                self.asynchronous_commit = self.asynchronous_commit.max(told);
+                self.news = self.news.max(told);
             }
             if reply.status.history.term() > Term(0) {
-                reply.status.asynchronous_commit = self.asynchronous_commit.1;
+                reply.status.news = self.news.1;
             }
             self.timeline_recovery.qualify(&mut reply.status, context.me, &self.acceptor, &asked);
         }
@@ -367,7 +367,7 @@ impl Store {
             takes_uncommitted: space.takes_uncommitted(own.uncommitted, tenant.uncommitted),
             room_for_repairs,
             heard_writer: false,
-            asynchronous_commit: resident.asynchronous_commit,
+            news: resident.news,
             timeline_recovery,
         })
     }

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use silt_base::{Lsn, Member, Result, TenantId, Term};
-use silt_consensus::{Acceptor, Record, Recovery, WRITER_GONE_AFTER};
+use silt_base::{Member, Result, TenantId, Term};
+use silt_consensus::{Acceptor, Record, Recovery, WRITER_GONE_AFTER, WriterNews};
 use tokio::sync::watch;
 
 use super::LogId;
@@ -28,8 +28,8 @@ pub(super) const IDLE_AFTER: Duration = WRITER_GONE_AFTER;
 pub struct Resident {
     pub timeline: Timeline,
     pub heard_writer: Option<Instant>,
-    /// The furthest that writers have told of, and in which term.
-    pub asynchronous_commit: (Term, Lsn),
+    /// The latest that writers have told of, and in which term.
+    pub news: (Term, WriterNews),
     pub holding_since: Instant,
     pub changes: watch::Sender<()>,
     used: Instant,
@@ -40,11 +40,11 @@ impl Resident {
         let changes = watch::Sender::new(());
         // The last process, or a former member, may have been told of any. The writer's next request
         // replaces this.
-        let asynchronous_commit = (Term(0), Lsn::MAX);
+        let news = (Term(0), WriterNews::UNKNOWN);
         Box::new(Self {
             timeline,
             heard_writer: None,
-            asynchronous_commit,
+            news,
             holding_since: now,
             changes,
             used: now,

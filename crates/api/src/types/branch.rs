@@ -39,9 +39,22 @@ pub struct Branch {
     /// Its Postgres URL, password included. Lists leave it out, and a forks-only token gets it only
     /// for the forks that such tokens made.
     pub url: Option<String>,
-    /// Only after a restore or a rotation: its compute crashed, and may have emptied unlogged tables.
+    /// Only after a fork, a reset, a restore or a rotation: its unlogged tables may be empty, because
+    /// its source had changed one since its last clean stop, or because its compute crashed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lost_unlogged_rows: bool,
+    /// Only after a fork, a reset or a restore: those tables, and then the unlogged sequences, which start
+    /// again. It is left out if page servers did not answer in time.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub empty_unlogged_tables: Vec<UnloggedTable>,
+}
+
+/// An unlogged table or sequence.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UnloggedTable {
+    pub database: String,
+    pub schema: String,
+    pub name: String,
 }
 
 /// Forks a branch.

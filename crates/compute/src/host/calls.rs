@@ -43,6 +43,15 @@ impl compute::Service for Calls {
         entry.kept.get().filter(|_| !kill).cloned().unwrap_or(Ok(()))
     }
 
+    async fn stop_if_unused(&self, caller: &Principal, id: ComputeId) -> Result<bool> {
+        caller.require(&[Role::Controller])?;
+        let entry = self.0.roster.lock().find(id)?;
+        if let Some(compute) = entry.compute() {
+            compute.close_if_unused().await;
+        }
+        Ok(entry.closing.check().is_err())
+    }
+
     async fn has_kept_unlogged_data(&self, caller: &Principal, id: ComputeId) -> Result<bool> {
         caller.require(&[Role::Controller])?;
         Ok(self.0.roster.lock().has_kept(id) == Some(true))

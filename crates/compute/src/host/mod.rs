@@ -203,6 +203,7 @@ impl Host {
                 if entry.writes.is_some() {
                     let renewal = credentials::renew_forever(self.node.clone(), dialer, spec.token);
                     compute.termination().spawn(renewal);
+                    tokio::spawn(report::unlogged_change(self.node.clone(), compute.clone()));
                 }
                 live(&compute, &entry, &self.services).await
             }

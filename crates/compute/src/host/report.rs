@@ -1,14 +1,17 @@
 //! Tells the controller what this host runs. No compute ever waits for that.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use silt_base::{ComputeId, Error, Result};
+use silt_wire::Node;
 use silt_wire::protocol::control::ComputeAdvice;
 use tokio::time::{sleep, timeout};
 
 use super::Host;
 use super::admission::IDLE_ENOUGH_TO_YIELD;
+use crate::compute::Compute;
 use crate::metrics::METRICS;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -16,6 +19,24 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_GAP: Duration = Duration::from_millis(100);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 const LAST_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Tells a controller once the writer has changed an unlogged relation, so that forks of the past name
+/// the tables that they lack. A controller that never hears of it costs only that warning.
+pub async fn unlogged_change(node: Node, compute: Arc<Compute>) {
+    const ATTEMPTS: u32 = 60;
+    let (tenant, timeline) = (compute.lineage.tenant, compute.lineage.timeline.id);
+    let has_changed =
+        compute.termination().interrupt(compute.wal.unlogged_change.wait()).await.is_ok();
+    // A sandbox lasts as long as its compute is held.
+    drop(compute);
+    let control = node.control().with_timeout(REPORT_TIMEOUT);
+    for _ in (0..ATTEMPTS).take_while(|_| has_changed) {
+        if control.note_unlogged_change(tenant, timeline).await.is_ok() {
+            return;
+        }
+        sleep(REPORT_INTERVAL).await;
+    }
+}
 
 impl Host {
     pub(super) async fn report_forever(&self) {

@@ -5,11 +5,13 @@
 
 mod farewell;
 
+use std::collections::HashMap;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{SendFlags, Shutdown};
 use silt_base::{Error, Result, waits};
 use silt_preload_protocol::{Connection, Encryption, NewSession, SESSIONS_MAX, monotonic_nanos};
@@ -44,6 +46,8 @@ struct State {
     /// For each slot of the control block, up to the last that was used, who has it.
     slots: Vec<Option<Owner>>,
     clients: usize,
+    /// Those of the clients, by slot, once their sessions have started.
+    sockets: HashMap<usize, Arc<OwnedFd>>,
     last_closed: Instant,
 }
 
@@ -81,7 +85,12 @@ impl Sessions {
         requests: Arc<Requests>,
         is_app_ordinary: bool,
     ) -> Self {
-        let state = State { slots: Vec::new(), clients: 0, last_closed: Instant::now() };
+        let state = State {
+            slots: Vec::new(),
+            clients: 0,
+            sockets: HashMap::new(),
+            last_closed: Instant::now(),
+        };
         Self { closing, postmaster, requests, is_app_ordinary, state: watch::Sender::new(state) }
     }
 
@@ -106,6 +115,13 @@ impl Sessions {
         if state.clients == 0 && state.last_closed.elapsed() >= limit {
             self.closing.end(Error::unavailable("it was idle"));
         }
+    }
+
+    /// Whether every client has hung up. Its session lasts until its backend has noticed that.
+    pub fn are_abandoned(&self) -> bool {
+        let state = self.state.borrow();
+        let sockets = state.sockets.values().map(|it| PollFd::new(it, PollFlags::RDHUP));
+        poll(&mut Vec::from_iter(sockets), Some(&Timespec::default())) == Ok(state.clients)
     }
 
     /// Waits until no client is left, which is soon after the compute has begun to close.
@@ -191,6 +207,11 @@ impl Session {
         let Sessions { closing, postmaster, requests, .. } = &*self.sessions;
         let slot = &postmaster.control.sessions[self.slot];
         let Client { socket, tls, startup_packet, is_tenants, info } = client;
+        let socket = Arc::new(socket);
+        if self.owner == Owner::Client {
+            let sockets = |state: &mut State| drop(state.sockets.insert(self.slot, socket.clone()));
+            self.sessions.state.send_modify(sockets);
+        }
         slot.reset();
         if let Some(keys) = &tls {
             slot.tls_position.store(Writer::new(keys).position().0, Relaxed);
@@ -255,6 +276,7 @@ impl Session {
         self.sessions.state.send_modify(|state| {
             if state.slots[self.slot].replace(Owner::Host) == Some(Owner::Client) {
                 state.clients -= 1;
+                state.sockets.remove(&self.slot);
                 state.last_closed = Instant::now();
             }
         });

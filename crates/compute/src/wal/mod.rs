@@ -38,6 +38,8 @@ pub struct Wal {
     pub throttle: Throttle,
     pub commits: WaitCounter,
     pub rounds: Arc<ReadIndexBatcher>,
+    /// Set once Postgres has logged a change to an unlogged relation.
+    pub unlogged_change: tokio::sync::SetOnce<()>,
     validator: Mutex<WalValidator>,
     /// The WAL of the start, until [`Self::release`].
     held: Mutex<Option<BytesMut>>,
@@ -71,6 +73,7 @@ impl Wal {
             role,
             throttle: Throttle::default(),
             commits: WaitCounter::default(),
+            unlogged_change: Default::default(),
             validator: Mutex::new(validator),
             held: Mutex::new(Some(BytesMut::from(&boot.run[..]))),
             appended: boot.boundary.end.0.into(),

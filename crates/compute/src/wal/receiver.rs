@@ -14,6 +14,7 @@ use bytes::BytesMut;
 use silt_base::scheduling::Slice;
 use silt_base::waits::{self, On};
 use silt_base::{Context, Error, Lsn, Result};
+use silt_consensus::Unlogged;
 use silt_preload_protocol::PAGE_BYTES;
 use silt_preload_protocol::wal::{Header, WRITE_BYTES_MAX};
 use tokio::runtime::Handle;
@@ -104,6 +105,11 @@ impl Receiver {
             // A record that took many writes goes alone, and is not copied.
             if !self.gathered.is_empty() && run.bytes.len() > WRITE_BYTES_MAX {
                 self.append()?;
+            }
+            if run.changes_unlogged {
+                // A fork then learns of it from the acceptors that it asks for the head anyway.
+                self.wal.writable()?.note_unlogged(Unlogged::Changed);
+                self.wal.unlogged_change.set(()).ok();
             }
             self.writes.end = run.end();
             self.awaited_since = self.awaited_since.or_else(|| run.must_wait.then(Instant::now));

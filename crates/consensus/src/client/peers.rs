@@ -7,7 +7,9 @@ use std::time::Duration;
 use silt_base::{Lsn, Member, Membership, Term, planted};
 
 use crate::quorum::{self, Statuses};
-use crate::{Action, DiskWatermark, Marks, Outcome, Reply, Request, RequestId, TimelineState};
+use crate::{
+    Action, DiskWatermark, Marks, Outcome, Reply, Request, RequestId, TimelineState, WriterNews,
+};
 
 /// Invariant: `statuses` answer requests made under `membership`, and name no newer one. Counting
 /// across memberships could complete a quorum with an answer that a hand-over has made obsolete.
@@ -16,7 +18,7 @@ pub(super) struct Peers {
     start: Lsn,
     from_writer: bool,
     /// For every request from now on.
-    pub asynchronous_commit: Lsn,
+    pub news: WriterNews,
     membership: Arc<Membership>,
     /// The first request made under `membership`.
     first_id: RequestId,
@@ -43,7 +45,7 @@ impl Peers {
         Self {
             start,
             from_writer,
-            asynchronous_commit: Lsn::ZERO,
+            news: WriterNews::default(),
             membership,
             first_id: RequestId::FIRST,
             next_id: RequestId::FIRST,
@@ -98,17 +100,8 @@ impl Peers {
         self.next_id = id.next();
         let marks = self.membership.everyone().filter_map(|member| self.marks.of(member)).collect();
         let (start, from_writer) = (self.start, self.from_writer);
-        let (membership, asynchronous_commit) = (self.membership.clone(), self.asynchronous_commit);
-        self.outbox.push(Request {
-            id,
-            to,
-            start,
-            membership,
-            marks,
-            from_writer,
-            asynchronous_commit,
-            action,
-        });
+        let (membership, news) = (self.membership.clone(), self.news);
+        self.outbox.push(Request { id, to, start, membership, marks, from_writer, news, action });
         id
     }
 

@@ -2,6 +2,7 @@
 
 mod change;
 mod delete;
+mod empty_tables;
 mod late_seals;
 mod legacy;
 mod logins;
@@ -26,7 +27,7 @@ use silt_base::{Error, Result, TimelineId};
 pub use self::change::record_rescue;
 pub use self::logins::Logins;
 use self::quota::BranchQuota;
-pub use self::wake::{Announcements, Occasion, Waker};
+pub use self::wake::{Announcements, Forked, Occasion, Waker};
 use crate::cluster::Nodes;
 use crate::computes::Computes;
 use crate::history::{self, History};

@@ -109,8 +109,15 @@ impl Branches {
     ) -> Result<(Point, Eras)> {
         let at = at.filter(|_| !planted::is_on("fork-ignores-its-position"));
         let point = self.point(transaction, branch, timeline, at);
-        let (point, eras) = tokio::try_join!(point, Eras::of(transaction, timeline.id))?;
+        let (mut point, eras) = tokio::try_join!(point, Eras::of(transaction, timeline.id))?;
         caller.require_right_to_read(branch, timeline, point.position)?;
+        // A clean stop puts the changed unlogged rows in the WAL.
+        if at.is_none()
+            && point.may_lack_unlogged_rows
+            && Box::pin(self.computes.stop_if_unused(timeline.id)).await
+        {
+            point = Box::pin(self.point(transaction, branch, timeline, None)).await?;
+        }
         let point = point.check_depth()?;
         Box::pin(self.history.secure(&point)).await?;
         Ok((point, eras))

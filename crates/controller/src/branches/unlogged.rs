@@ -11,7 +11,7 @@ use super::{BranchPath, Branches};
 use crate::rows::{Branch, Timeline, TimelineRef};
 
 /// A change that has taken effect waits no longer for storage, and warns instead.
-const WARNING_PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const WARNING_PATIENCE: Duration = Duration::from_secs(2);
 const HOST_IS_SILENT: &str = "the compute's host does not answer, so its unlogged tables are not \
     saved yet. They keep their rows only if that host returns before a client wakes the branch";
 

@@ -15,6 +15,8 @@ use crate::rows::{Compute, Row, Slot};
 /// Any role can hold up a shutdown. So a fence waits only this long for a stop that makes no progress.
 const STALL_PATIENCE: Duration = Duration::from_secs(3);
 const STALL_PATIENCE_FOR_UNLOGGED: Duration = Duration::from_secs(30);
+/// How long a fork waits for its parent's save. A client repeats a failed request for a little longer.
+const FORK_PATIENCE: Duration = Duration::from_secs(8);
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// After this a request is answered, and its stop goes on.
 const OUTCOME_PATIENCE: Duration = Duration::from_secs(25);
@@ -86,7 +88,7 @@ impl Computes {
     async fn try_stop_unless_stalled(&self, compute: &Compute, on_stall: OnStall) -> Result<()> {
         tokio::select! {
             stopped = self.stop(compute, false) => stopped,
-            info = self.until_stalled(compute) => {
+            info = self.until_stalled(compute, STALL_PATIENCE_FOR_UNLOGGED) => {
                 if info.has_unlogged_data && on_stall == OnStall::SpareRows {
                     return Err(Error::busy(STALLED));
                 }
@@ -95,6 +97,23 @@ impl Computes {
                 self.stop(compute, true).await
             }
         }
+    }
+
+    /// Stops the timeline's writer cleanly if it has no session, and waits a while for that. Returns
+    /// whether its WAL may have grown. No failure matters to the caller, a fork that can do without.
+    pub async fn stop_if_unused(&self, timeline: TimelineId) -> bool {
+        let Ok(Some(writer)) = &self.writer(timeline).await else { return true };
+        let host = self.host(writer).with_timeout(PROMPT_ANSWER);
+        match self.nodes.unless_down(writer.host, host.stop_if_unused(writer.id)).await {
+            Ok(true) => {}
+            answer => return answer.is_err_and(|it| it.kind() == ErrorKind::NotFound),
+        }
+        tokio::select! {
+            _ = self.stop(writer, false) => {}
+            _ = self.until_stalled(writer, STALL_PATIENCE) => {}
+            () = sleep(FORK_PATIENCE) => {}
+        }
+        true
     }
 
     /// Whether any host counts as down, and so may still have a stop to finish.
@@ -205,13 +224,12 @@ impl Computes {
         }
     }
 
-    async fn until_stalled(&self, compute: &Compute) -> ComputeInfo {
+    async fn until_stalled(&self, compute: &Compute, with_unlogged: Duration) -> ComputeInfo {
         let host = self.host(compute).with_timeout(PROMPT_ANSWER);
         loop {
             sleep(PROGRESS_CHECK_INTERVAL).await;
             let Ok(info) = host.inspect(compute.id).await else { continue };
-            let patience =
-                if info.has_unlogged_data { STALL_PATIENCE_FOR_UNLOGGED } else { STALL_PATIENCE };
+            let patience = if info.has_unlogged_data { with_unlogged } else { STALL_PATIENCE };
             if info.stop_stalled_for >= Some(patience) {
                 return info;
             }

@@ -37,13 +37,18 @@ impl Abandoned {
 impl History {
     /// Includes every commit that has returned, and that the timeline itself will ever have.
     pub async fn head(&self, timeline: &Timeline) -> Result<TermLsn> {
+        Ok(self.head_in_detail(timeline).await?.saved)
+    }
+
+    /// Like [`Self::head`], with what else the acceptors have said.
+    pub(super) async fn head_in_detail(&self, timeline: &Timeline) -> Result<Head> {
         let log = self.log(timeline);
         let head = log.head_in_detail().await?;
         if head.unsaved == UnsavedCommits::None || planted::is_on("head-skips-asynchronous-commits")
         {
-            return Ok(head.saved);
+            return Ok(head);
         }
-        Ok(Box::pin(self.complete(timeline, &log, head)).await?.saved)
+        Box::pin(self.complete(timeline, &log, head)).await
     }
 
     /// For a change that keeps the timeline's last state. It fails where [`Self::head`] would, except

@@ -55,6 +55,8 @@ pub struct Point {
     pub author: Term,
     /// About when it was saved, if finding it has told that. Only for people.
     pub saved_at: Option<Timestamp>,
+    /// If not, a fork here has all unlogged rows that the timeline has, and no page server need be asked.
+    pub may_lack_unlogged_rows: bool,
 }
 
 impl Point {
@@ -208,9 +210,11 @@ impl History {
         }
         match at {
             None => {
-                let TermLsn { position, author } = self.head(timeline).await?;
+                let head = self.head_in_detail(timeline).await?;
+                let TermLsn { position, author } = head.saved;
+                let may_lack_unlogged_rows = head.has_unlogged_changes;
                 let point = self.kept_point(transaction, timeline, position).await?;
-                Ok(Point { author: author.max(point.author), ..point })
+                Ok(Point { author: author.max(point.author), may_lack_unlogged_rows, ..point })
             }
             Some(At::Position(lsn)) => {
                 Box::pin(self.point_at_lsn(transaction, timeline, lsn)).await
@@ -275,7 +279,8 @@ impl History {
             None => None,
         };
         let author = own.map_or(Term(0), |pin| pin.author);
-        Ok(Point { timeline: holder, position, author, saved_at: None })
+        let may_lack_unlogged_rows = holder.has_changed_unlogged;
+        Ok(Point { timeline: holder, position, author, saved_at: None, may_lack_unlogged_rows })
     }
 
     /// If so, `transaction` has read one of the pins, and conflicts with its release.

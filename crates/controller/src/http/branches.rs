@@ -20,6 +20,7 @@ use super::extract::{
 };
 use super::{Reply, Routes, Shared, list};
 use crate::branches::BranchPath;
+use crate::branches::Forked;
 use crate::rows::{self, Caller, Tenant};
 
 pub fn routes() -> Routes {
@@ -70,7 +71,8 @@ async fn create_branch(
             controller.admission.admit_wake(&login).ok()
         };
         let place = wanted.start.then(start).flatten();
-        let (branch, host) = controller.waker.fork(&tenant, wanted, request, place).await?;
+        let Forked { branch, host, may_lack_unlogged_rows } =
+            controller.waker.fork(&tenant, wanted, request, place).await?;
         let url = || {
             controller.logins.url_beside(
                 host,
@@ -81,7 +83,8 @@ async fn create_branch(
             )
         };
         let url = request.caller.require_access(&branch).and_then(|()| url()).ok();
-        Ok(Branch { url, ..show(&tenant, branch) })
+        let shown = Branch { url, ..show(&tenant, branch.clone()) };
+        Ok(with_empty_tables(controller, shown, may_lack_unlogged_rows.then_some(&branch)).await)
     });
     Ok(Json(create.await?))
 }
@@ -187,7 +190,7 @@ async fn reset_branch(
 ) -> Reply<Branch> {
     let reset = || controller.branches.reset(on.path(), on.call.request);
     let branch = controller.rows.answer(on.call.request, reset).await?;
-    Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
+    Ok(Json(show_rewound(&controller, &on, branch).await?))
 }
 
 /// Takes a branch back to a moment of its past, and keeps the present state as another branch.
@@ -203,8 +206,8 @@ async fn restore_branch(
     let restore = || controller.branches.restore(on.path(), &wanted, request);
     let both = controller.rows.answer(request, restore).await?;
     let lost_unlogged_rows = controller.branches.kept_may_lack_rows(&both.1).await?;
-    let [branch, kept] =
-        <[_; 2]>::from(both).map(|row| show_to(&controller, on.call.caller, &on.tenant, row));
+    let branch = show_rewound(&controller, &on, both.0).await?;
+    let kept = show_to(&controller, on.call.caller, &on.tenant, both.1);
     Ok(Json(Restored { branch, kept: Branch { lost_unlogged_rows, ..kept } }))
 }
 
@@ -300,6 +303,29 @@ pub fn show_to(
     Branch { url: caller.require_access(&branch).and_then(|()| url()).ok(), ..show(tenant, branch) }
 }
 
+/// For a branch that has just got a new timeline.
+async fn show_rewound(
+    controller: &Shared,
+    on: &OnBranch,
+    branch: rows::Branch,
+) -> Result<Branch, Error> {
+    let may_lack_rows = controller.branches.may_begin_without_unlogged_rows(&branch).await?;
+    let shown = show_to(controller, on.call.caller, &on.tenant, branch.clone());
+    Ok(with_empty_tables(controller, shown, may_lack_rows.then_some(&branch)).await)
+}
+
+/// Names the unlogged tables that arrive empty, given the row of a branch that may lack their rows.
+async fn with_empty_tables(
+    controller: &Shared,
+    shown: Branch,
+    lacking: Option<&rows::Branch>,
+) -> Branch {
+    let Some(branch) = lacking else { return shown };
+    let tables = controller.branches.empty_tables(branch).await;
+    let lost_unlogged_rows = tables.as_ref().is_none_or(|it| !it.is_empty());
+    Branch { lost_unlogged_rows, empty_unlogged_tables: tables.unwrap_or_default(), ..shown }
+}
+
 fn show(tenant: &Tenant, branch: rows::Branch) -> Branch {
     Branch {
         tenant: tenant.facts.name.clone(),
@@ -317,5 +343,6 @@ fn show(tenant: &Tenant, branch: rows::Branch) -> Branch {
         expires_at: branch.expires_at,
         url: None,
         lost_unlogged_rows: false,
+        empty_unlogged_tables: Vec::new(),
     }
 }

@@ -74,6 +74,9 @@ pub struct Timeline {
     /// A writer has ended, no host has vouched for its unlogged data, and no stop has told of that.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_have_crashed: bool,
+    /// One of its writers has changed an unlogged relation, so a fork of its past may lack such rows.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_changed_unlogged: bool,
 }
 
 /// Whether object storage is known to have a timeline's first members, and an edition that covers it.
@@ -108,6 +111,7 @@ impl Timeline {
             announcement: None,
             has_lost_a_writer: false,
             may_have_crashed: false,
+            has_changed_unlogged: false,
             stamped_from: Some(start).filter(|_| !planted::is_on("rows-of-0.1")),
             sanitized_from: Some(Lsn::ZERO).filter(|_| !planted::is_on("rows-of-0.1")),
         }

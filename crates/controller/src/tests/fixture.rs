@@ -75,7 +75,7 @@ impl Controller {
         wanted: &CreateBranch,
         id: RequestId,
     ) -> Result<Branch> {
-        Ok(self.waker.fork(tenant, wanted, id, None).await?.0)
+        Ok(self.waker.fork(tenant, wanted, id, None).await?.branch)
     }
 }
 

@@ -155,6 +155,11 @@ impl Writer {
         self.shared().state.lock().proposer.note_asynchronous_commit(end);
     }
 
+    /// See [`silt_consensus::Proposer::note_unlogged`].
+    pub fn note_unlogged(&self, stage: silt_consensus::Unlogged) {
+        self.shared().state.lock().proposer.note_unlogged(stage);
+    }
+
     /// See [`Log::outage`]. The writer goes on regardless.
     pub async fn outage(&self, patience: Duration) -> Error {
         let log = &self.shared().log;

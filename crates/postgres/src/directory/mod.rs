@@ -4,6 +4,7 @@ mod boot;
 pub(crate) mod control;
 mod export;
 mod forks;
+mod lost_tables;
 pub(crate) mod path;
 pub(crate) mod settings;
 mod snapshot;
@@ -14,6 +15,7 @@ pub use self::boot::{Access, Boot, PostmasterConfig, SmallFile, fixed_directorie
 pub use self::control::system_identifier;
 pub use self::export::Export;
 pub use self::forks::{StoredFork, is_index, is_system, written_blocks};
+pub use self::lost_tables::{UnloggedTable, lost_tables};
 pub use self::path::{CONTROL_FILE, RelationPath, VERSION_FILE};
 pub use self::settings::{ANSWER_DEFAULTS, is_minimum, superuser_options};
 pub use self::snapshot::{LOADED_DIRECTORIES_MAX, Listing, PagedFile, Snapshot};

@@ -31,6 +31,11 @@ impl Snapshot {
         self.logs_unlogged_changes = is_allowed || self.since_stop().is_some();
     }
 
+    /// What [`Self::log_unlogged_changes`] has decided.
+    pub fn logs_unlogged_changes(&self) -> bool {
+        self.logs_unlogged_changes
+    }
+
     /// What that compute must log before its first checkpoint.
     pub(super) fn start_record(&self) -> Option<StopRecord> {
         let since = self.stop.filter(|_| self.logs_unlogged_changes)?.since;

@@ -24,6 +24,8 @@ pub struct RecordBatch {
     pub bytes: Bytes,
     /// Whether Postgres's write may return only after a majority has flushed this run.
     pub must_wait: bool,
+    /// Whether it has the record of a first change to an unlogged relation.
+    pub changes_unlogged: bool,
 }
 
 impl RecordBatch {
@@ -121,6 +123,7 @@ impl WalValidator {
         let settled = layout::round_down(last_byte, LOG_PAGE_BYTES);
 
         let (start, mut boundary, mut must_wait) = (self.accepted.end, self.accepted, false);
+        let mut changes_unlogged = false;
         loop {
             let log = &mut self.tail[boundary.end.since(start) as usize..];
             let named = Moved::original(self.moved, boundary.last_start);
@@ -172,6 +175,7 @@ impl WalValidator {
                 Effect::Transactions(TransactionEffect::Running { xids, .. }) => {
                     self.prepares.check_running(xids.iter().copied().map(u32::from_le_bytes))?;
                 }
+                Effect::CleanStop(StopRecord::Changed) => changes_unlogged = true,
                 Effect::Files(effect) => self.directories.follow(&effect)?,
                 _ => {}
             }
@@ -193,7 +197,7 @@ impl WalValidator {
             // Gives back the room that a giant record took.
             self.tail = BytesMut::from(&self.tail[..]);
         }
-        Ok((!bytes.is_empty()).then_some(RecordBatch { start, bytes, must_wait }))
+        Ok((!bytes.is_empty()).then_some(RecordBatch { start, bytes, must_wait, changes_unlogged }))
     }
 
     /// Answers a read of a segment by the running Postgres. It finds page headers and the records

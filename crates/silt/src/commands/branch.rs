@@ -138,6 +138,7 @@ impl Command {
                     ..CreateBranch::fork(&path.branch, from)
                 };
                 let branch = client.create_branch(&path.tenant, &request).await?;
+                super::empty_tables::warn(&branch);
                 if start {
                     let no_url = || Error::unavailable("the cluster has no gateway");
                     return output.show(&branch, branch.url.as_ref().ok_or_else(no_url)?);
@@ -189,11 +190,13 @@ impl Command {
             }
             Self::Reset { path } => {
                 let branch = client.reset_branch(&path.tenant, &path.branch).await?;
+                super::empty_tables::warn(&branch);
                 output.show(&branch, format_args!("Reset {path} to {}.", branch.forked_at))
             }
             Self::Restore { path, at, keep_as } => {
                 let request = RestoreBranch { at, keep_as };
                 let restored = client.restore_branch(&path.tenant, &path.branch, &request).await?;
+                super::empty_tables::warn(&restored.branch);
                 let kept = &restored.kept.name;
                 let loss = loss_note(restored.kept.lost_unlogged_rows);
                 let text = format!("Restored {path} to {at}. Its old state is {kept}.{loss}");

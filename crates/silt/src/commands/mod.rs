@@ -11,6 +11,7 @@ mod connect;
 mod deleted;
 mod diff;
 mod doctor;
+mod empty_tables;
 mod export;
 mod import;
 mod logs;

@@ -137,6 +137,9 @@ crate::service! {
     /// Unless `kill` is set, it then fails with `Conflict` if the stop has lost unlogged data.
     fn stop(id: ComputeId, kill: bool) -> ();
 
+    /// Begins a clean stop if the compute has no session. Returns whether it is stopping.
+    fn stop_if_unused(id: ComputeId) -> bool;
+
     /// Fails with `NotFound` if the compute is not running.
     fn inspect(id: ComputeId) -> ComputeInfo;
 

@@ -301,6 +301,9 @@ crate::service! {
         upload: Upload,
     ) -> Lsn;
 
+    /// From a compute host: the timeline's writer has logged a change to an unlogged relation.
+    fn note_unlogged_change(tenant: TenantId, timeline: TimelineId) -> ();
+
     /// From a compute host: all that it runs, and those that ended since its last report. Returns
     /// advice for each that runs, in order. Of those that ended, the `lossy` have lost unlogged data.
     fn report_computes(

@@ -171,7 +171,12 @@ impl Proposer {
     /// Has every later request say that a commit which ends at `end` returns before it is saved. So
     /// a quorum knows that once the next probe is confirmed.
     pub fn note_asynchronous_commit(&mut self, end: Lsn) {
-        self.peers.asynchronous_commit = self.peers.asynchronous_commit.max(end);
+        self.peers.news.note_asynchronous_commit(end);
+    }
+
+    /// Has every later request say that, so a quorum knows it once it has saved the next append.
+    pub fn note_unlogged(&mut self, stage: crate::Unlogged) {
+        self.peers.news.note_unlogged(stage);
     }
 
     pub fn has_claim(&self) -> bool {

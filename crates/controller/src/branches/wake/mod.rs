@@ -90,6 +90,15 @@ pub struct Waker {
     pub version: Arc<VersionKeeper>,
 }
 
+/// What [`Waker::fork`] has made.
+#[derive(Debug)]
+pub struct Forked {
+    pub branch: Branch,
+    /// That of its writer, if one is starting.
+    pub host: Option<NodeName>,
+    pub may_lack_unlogged_rows: bool,
+}
+
 /// A fork that is in the catalog.
 struct CommittedFork {
     branch: Branch,
@@ -97,6 +106,7 @@ struct CommittedFork {
     writer: Option<Launch>,
     /// Whether the writer's host has missed a ping meanwhile.
     is_host_silent: bool,
+    may_lack_unlogged_rows: bool,
 }
 
 impl Waker {
@@ -109,10 +119,11 @@ impl Waker {
         wanted: &CreateBranch,
         id: RequestId,
         place: Option<Admitted>,
-    ) -> Result<(Branch, Option<NodeName>)> {
+    ) -> Result<Forked> {
         let began = Instant::now();
         let request = ForkRequest::new(tenant, wanted, id, place.is_some())?;
-        let CommittedFork { branch, writer, is_host_silent } = self.record_fork(request).await?;
+        let CommittedFork { branch, writer, is_host_silent, may_lack_unlogged_rows } =
+            self.record_fork(request).await?;
         METRICS.fork_seconds.observe(began.elapsed().as_secs_f64());
         let Some(launch) = writer else {
             // This may be a repeat of a request whose controller has failed, and its zone with it.
@@ -120,14 +131,14 @@ impl Waker {
             if let Some(home) = home.filter(|_| wanted.start) {
                 self.nodes.check_way_to(home, tenant.facts.id).await;
             }
-            return Ok((branch, None));
+            return Ok(Forked { branch, host: None, may_lack_unlogged_rows });
         };
         let ComputePlan { compute, timeline, .. } = &launch.plan;
         let host = compute.host;
         if is_host_silent && self.has_other_host(Some(tenant.facts.postgres), &[host]) {
             // Nothing ties the fork to it, unless a repeat of this request has got further.
             self.computes.record_lost(compute).await?;
-            return Ok((branch, None));
+            return Ok(Forked { branch, host: None, may_lack_unlogged_rows });
         }
         // So one round to the catalog's witnesses confirms both the fork and its acceptors.
         let decision = Decision(self.rows.commits());
@@ -138,7 +149,7 @@ impl Waker {
             waits::operation("start_ahead", waker.start_ahead(launch, announcement)).await;
             drop(place);
         });
-        Ok((branch, Some(host)))
+        Ok(Forked { branch, host: Some(host), may_lack_unlogged_rows })
     }
 
     /// The first three steps of a fork.
@@ -151,7 +162,14 @@ impl Waker {
                 Some(Found::Facts(facts, grant)) => (facts, grant),
                 Some(Found::Repeat(branch)) if attempts.commit(&transaction).await? => {
                     let branch = *branch;
-                    return Ok(CommittedFork { branch, writer: None, is_host_silent: false });
+                    let may_lack_unlogged_rows =
+                        self.branches.may_begin_without_unlogged_rows(&branch).await?;
+                    return Ok(CommittedFork {
+                        branch,
+                        writer: None,
+                        is_host_silent: false,
+                        may_lack_unlogged_rows,
+                    });
                 }
                 Some(Found::Repeat(_)) | None => continue,
             };
@@ -174,11 +192,17 @@ impl Waker {
             if is_committed? {
                 placed.keep();
                 writer.as_ref().inspect(|launch| self.warm(launch));
+                let may_lack_unlogged_rows = fork.point.may_lack_unlogged_rows;
                 if fork.needs_moment {
                     self.branches.fill_in_moment(&fork.branch, fork.point);
                 }
                 let is_host_silent = host_answers == Some(false);
-                return Ok(CommittedFork { branch: fork.branch, writer, is_host_silent });
+                return Ok(CommittedFork {
+                    branch: fork.branch,
+                    writer,
+                    is_host_silent,
+                    may_lack_unlogged_rows,
+                });
             }
         }
     }

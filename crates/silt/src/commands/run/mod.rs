@@ -98,7 +98,7 @@ impl Run {
         if !created.as_ref().is_err_and(Error::is_retryable) {
             let _ = watcher.stdin.as_mut().expect("it is piped").write_all(b"\n").await;
         }
-        let url = created?.url;
+        let url = created.inspect(super::empty_tables::warn)?.url;
         // By now the watcher has usually hidden its own copy of the token.
         let _ = watcher.stdout.take().expect("it is piped").read_u8().await;
         let url = url.ok_or_else(|| Error::unavailable("the cluster has no gateway"))?;

@@ -80,7 +80,7 @@ async fn so_does_every_command_whose_compute_went_with_its_host() {
 
 #[tokio::test]
 async fn a_stop_reports_no_loss_for_a_start_that_it_ends_or_for_a_host_that_pauses() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::builder().setting("SILT_SPARE_COMPUTES", 1).start().await;
     let main = cluster.create_tenant("shop").await;
     main.execute(JOBS).await;
     cluster.silt("branch create shop/fork").await;
@@ -92,6 +92,7 @@ async fn a_stop_reports_no_loss_for_a_start_that_it_ends_or_for_a_host_that_paus
     let spares =
         || Vec::from_iter(descendants_called(host, "bin/postgres").into_iter().filter(is_spare));
     until("there is a spare", async || !spares().is_empty()).await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     let (paused, forked_at) = (spares(), cluster.lsn("shop/fork").await);
     for &spare in &paused {
         try_send_signal(spare, Signal::STOP);

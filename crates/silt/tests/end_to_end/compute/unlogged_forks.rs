@@ -1,7 +1,10 @@
 //! A fork has the unlogged rows of its parent's last clean stop until the parent changes any, and
-//! then has none.
+//! then has none, unless the fork can stop its parent first.
 
-use silt_testkit::{Cluster, Session};
+use silt_api::CreateBranch;
+use silt_testkit::{Cluster, Session, until};
+
+use super::compute_of;
 
 const SCHEMA: &str =
     "create unlogged table seeds (n int primary key) with (autovacuum_enabled = off);
@@ -125,4 +128,57 @@ async fn the_first_change_to_any_unlogged_relation_voids_all_saved_rows() {
     Session::connect(&second).await.execute("insert into far values (1)").await;
     assert_eq!(seeds_of_fork(&cluster, "").await, NONE, "after a change in another database");
     assert_eq!(session.value(SEEDS).await, ALL);
+}
+
+#[tokio::test]
+async fn a_fork_stops_a_changed_parent_that_has_no_session_and_otherwise_names_its_empty_tables() {
+    let cluster = Cluster::start().await;
+    let (session, api) = (cluster.create_tenant("shop").await, cluster.api().await);
+    session.execute("create unlogged table seeds (n serial primary key, big text)").await;
+    session.execute("insert into seeds select generate_series(1, 1000)").await;
+    session.execute("create schema \"a\x1bb\"; create unlogged table \"a\x1bb\".c ()").await;
+    let (changed, running) = (cluster.lsn("shop/main").await, compute_of(&cluster, "main").await);
+    let lacked_by = async |wanted: CreateBranch| {
+        let fork = api.create_branch("shop", &wanted).await.unwrap();
+        cluster.silt(&format!("branch delete shop/{} --purge", fork.name)).await;
+        let names = fork.empty_unlogged_tables.into_iter().map(|it| it.name);
+        (fork.lost_unlogged_rows, Vec::from_iter(names))
+    };
+    let head = || CreateBranch::fork("fork", "main");
+    let all = (true, ["c", "seeds", "seeds_n_seq"].map(String::from).into());
+    assert_eq!(lacked_by(head()).await, all);
+    let said = cluster.try_silt("branch create shop/empty").await.stderr;
+    assert!(
+        said.contains("empty: app.a\\u{1b}b.c, app.public.seeds, app.public.seeds_n_seq"),
+        "{said}"
+    );
+    assert_eq!(cluster.connect("shop/empty").await.value(SEEDS).await, NONE);
+    assert_eq!(compute_of(&cluster, "main").await.unwrap().id, running.unwrap().id);
+    assert!(cluster.try_silt("branch reset shop/empty").await.stderr.contains("app.public.seeds"));
+
+    drop(session);
+    let outcome = cluster.try_silt("branch create shop/full").await;
+    assert_eq!((outcome.code, &*outcome.stderr), (Some(0), ""));
+    assert_eq!(cluster.connect("shop/full").await.value(SEEDS).await, ALL);
+    assert!(compute_of(&cluster, "main").await.is_none());
+    let past = || CreateBranch { at: Some(changed.into()), ..head() };
+    until("a fork of the past names them", async || lacked_by(past()).await == all).await;
+
+    // A parent that has changed nothing is left running. Its forks ask neither its host nor a page
+    // server, whose silence would show as a warning.
+    let session = cluster.connect("shop/main").await;
+    assert_eq!(session.value(SEEDS).await, ALL);
+    drop(session);
+    let page_servers = ["pageserver-1", "pageserver-2"];
+    page_servers.into_iter().for_each(|node| cluster.pause_node(node));
+    let unchanged = api.create_branch("shop", &CreateBranch::fork("unchanged", "main")).await;
+    page_servers.into_iter().for_each(|node| cluster.resume_node(node));
+    assert!(!unchanged.unwrap().lost_unlogged_rows && compute_of(&cluster, "main").await.is_some());
+
+    // A parent whose host is silent is forked all the same.
+    cluster.connect("shop/main").await.execute("insert into seeds values (0)").await;
+    cluster.pause_node("compute-1");
+    let beside_silence = api.create_branch("shop", &head()).await;
+    cluster.resume_node("compute-1");
+    assert_eq!(beside_silence.unwrap().empty_unlogged_tables.len(), 3);
 }

@@ -54,7 +54,13 @@ fn facts(mode: ComputeMode) -> Facts {
 }
 
 fn point(timeline: &Timeline) -> Point {
-    Point { timeline: timeline.clone(), position: PAST, author: Term(1), saved_at: None }
+    Point {
+        timeline: timeline.clone(),
+        position: PAST,
+        author: Term(1),
+        saved_at: None,
+        may_lack_unlogged_rows: false,
+    }
 }
 
 fn plan_new(facts: &Facts, roster: &Roster) -> Result<ComputePlan> {
