@@ -59,3 +59,9 @@ copies of the sockets, and waits only if all clients have hung up.
 
 A branch with no unlogged relation pays two loads from shared memory for each statement. Otherwise, until the first change, each backend that writes scans `pg_class`
 once, and each commit makes two look-ups for each unlogged table and sequence. The first change waits for one more quorum round.
+
+## A wrong guess
+
+A marker's stored value had to keep its two fields below cluster version 7. The first version did that by overriding `Item::encode`, and its unit test passed.
+But ingest serializes items itself, and so wrote a third byte, on which computes of 0.3 could not start. The check of a rolling upgrade found it. The field is now
+skipped by its `serde` attribute, which every encoder heeds.
