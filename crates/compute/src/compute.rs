@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub use self::start::StartProgress;
-use crate::legacy::{HostIdentity, Repair, STOPS_OF_0_2};
+use crate::legacy::{Repair, STOPS_OF_0_2};
 use crate::metrics::METRICS;
 use crate::options::Options;
 use crate::postmaster::{LogTail, Postmaster, Roles, Spares, Statistics};
@@ -47,7 +47,6 @@ const STORAGE_CHECK_PATIENCE: Duration = Duration::from_millis(1500);
 
 /// What a host lends to each of its computes.
 pub struct HostServices {
-    pub identity: HostIdentity,
     pub options: Arc<Options>,
     pub dialer: Dialer,
     pub servers: Servers,

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use silt_base::{Generation, Lsn, Member, Membership, Term, planted};
 
 use crate::{
-    Action, Backpressure, Claim, Intent, Outcome, RUN_BYTES_MAX, RecoveryStatus, Reply, Request,
-    Status, TermHistory, TimelineState, WRITER_SILENCE, WriterNews,
+    Action, Backpressure, Intent, Outcome, RUN_BYTES_MAX, RecoveryStatus, Reply, Request, Status,
+    TermHistory, TimelineState, WRITER_SILENCE, WriterNews,
 };
 
 /// All that an acceptor keeps of one timeline, apart from the log's bytes. The default is a
@@ -77,7 +77,7 @@ pub enum Record {
     Delete,
     /// Seals the log as it is. The next term is promised too, so that the writer is refused.
     Fence,
-    /// A [`Record::Adopt`] of a history that has a claim.
+    /// A [`Record::Adopt`] as earlier releases wrote it for a history with a claim. It is only read.
     AdoptClaimed {
         history: TermHistory,
         end: Lsn,
@@ -164,15 +164,6 @@ impl Acceptor {
 
     pub(crate) fn history(&self) -> &TermHistory {
         &self.history
-    }
-
-    /// Its serialized form leaves this out, so the server stores it beside that.
-    pub fn claim(&self) -> Option<&Arc<Claim>> {
-        self.history.claim()
-    }
-
-    pub fn restore_claim(&mut self, claim: Arc<Claim>) {
-        self.history = std::mem::take(&mut self.history).with_claim(Some(claim));
     }
 
     /// Where the timeline's log begins.
@@ -388,10 +379,7 @@ impl Turn<'_> {
             return Outcome::Refused;
         }
         if history != state.history || (sealed && state.timeline_state == TimelineState::Open) {
-            self.record(match history.claim() {
-                Some(_) => Record::AdoptClaimed { history, end, sealed },
-                None => Record::Adopt { history, end, sealed },
-            });
+            self.record(Record::Adopt { history, end, sealed });
         }
         self.step.heard_writer = self.from_writer;
         Outcome::Done

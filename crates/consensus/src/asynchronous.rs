@@ -59,7 +59,7 @@ pub enum UnsavedCommits {
     None,
     /// No acceptor knows of one, but too few can rule it out.
     Unknown,
-    /// A writer has told of one, or has a claim and so tells of none.
+    /// A writer has told of one.
     Announced,
 }
 
@@ -70,9 +70,7 @@ impl UnsavedCommits {
         if all().any(|it| it.timeline_state != TimelineState::Open) {
             return Self::None;
         }
-        if quorum::claim(statuses).is_some()
-            || all().any(|it| it.news.asynchronous_commit() > Some(head))
-        {
+        if all().any(|it| it.news.asynchronous_commit() > Some(head)) {
             return Self::Announced;
         }
         // A member forgets one writer's as it adopts the next, whom no quorum may ever elect.

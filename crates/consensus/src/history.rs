@@ -1,12 +1,11 @@
 //! Which writer produced which stretch of a log.
 
 use std::fmt;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_base::{Lsn, Term};
 
-use crate::Claim;
+use crate::legacy::NoClaim;
 
 /// How advanced a log is. The greater of two reaches holds all that is committed in the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -37,21 +36,12 @@ impl From<Lsn> for TermLsn {
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TermHistory {
     terms: Vec<(Term, Lsn)>,
-    claim: Option<Arc<Claim>>,
+    claim: NoClaim,
 }
 
 impl TermHistory {
     /// The longest history that an acceptor stores. An honest one has a few terms.
     pub const TERMS_MAX: usize = 4096;
-
-    pub fn claim(&self) -> Option<&Arc<Claim>> {
-        self.claim.as_ref()
-    }
-
-    #[must_use]
-    pub fn with_claim(self, claim: Option<Arc<Claim>>) -> Self {
-        Self { claim, ..self }
-    }
 
     pub fn term_count(&self) -> usize {
         self.terms.len()
@@ -89,7 +79,7 @@ impl TermHistory {
     pub fn continued(&self, term: Term, end: Lsn, commit: Lsn) -> Self {
         let first = self.terms.iter().rposition(|&(_, start)| start < commit).unwrap_or(0);
         let kept = self.terms[first..].iter().filter(|&&(_, start)| start < end);
-        Self { terms: kept.copied().chain([(term, end)]).collect(), claim: self.claim.clone() }
+        Self { terms: kept.copied().chain([(term, end)]).collect(), claim: NoClaim }
     }
 
     /// How far a log that follows this history to `end` agrees with the log of `writer`, or
@@ -121,7 +111,6 @@ impl TermHistory {
     pub(crate) fn is_well_formed(&self) -> bool {
         self.term_count() <= Self::TERMS_MAX
             && self.term() > Term(0)
-            && self.claim().is_none_or(|claim| claim.term <= self.term())
             && self.terms.is_sorted_by(|a, b| a.0 < b.0 && a.1 <= b.1)
     }
 }
@@ -129,23 +118,22 @@ impl TermHistory {
 impl fmt::Debug for TermHistory {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let entries = self.terms.iter().map(|(term, start)| format!("{term}@{}", start.0));
-        write!(formatter, "[{}]", entries.collect::<Vec<_>>().join(" "))?;
-        self.claim().map_or(Ok(()), |claim| write!(formatter, " claimed in {}", claim.term))
+        write!(formatter, "[{}]", entries.collect::<Vec<_>>().join(" "))
     }
 }
 
-/// The form in which disks keep a history. A claim is stored apart from it.
+/// The form in which disks keep a history.
 pub(crate) mod without_claim {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::TermHistory;
+    use super::{NoClaim, TermHistory};
 
     pub fn serialize<S: Serializer>(history: &TermHistory, to: S) -> Result<S::Ok, S::Error> {
         history.terms.serialize(to)
     }
 
     pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<TermHistory, D::Error> {
-        Ok(TermHistory { terms: Vec::deserialize(from)?, claim: None })
+        Ok(TermHistory { terms: Vec::deserialize(from)?, claim: NoClaim })
     }
 }
 
@@ -155,7 +143,7 @@ mod tests {
 
     fn history(entries: &[(u64, u64)]) -> TermHistory {
         let terms = entries.iter().map(|&(term, start)| (Term(term), Lsn(start))).collect();
-        TermHistory { terms, claim: None }
+        TermHistory { terms, claim: NoClaim }
     }
 
     #[test]

@@ -1,43 +1,48 @@
-//! A sole writer's claim: nobody else is elected to write until its holder has let go.
+//! The claims of Silt 0.2, by which the writer of a disposable fork kept others from being elected.
 //!
-//! Only hosts of Silt 0.2 make one, for a disposable fork, which then answers without a quorum.
-//!
-//! The claim is part of a [`TermHistory`](crate::TermHistory), so whatever keeps a history safe keeps
-//! it too: repairs, hand-overs and the recovery of old disks. A writer is elected only once a quorum
-//! has adopted its history. So each later election finds its claim in the newest history among the
-//! votes, and passes it on.
+//! Nobody makes or heeds one now. But acceptors' disks still hold them, and the histories that Silt
+//! 0.3 sends have a place for one.
 
-use std::time::Duration;
-
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use silt_base::{BootId, ComputeId, NodeName, Term};
 
-/// A sole writer asks nobody for this long after a quorum has confirmed its term. No right answer
-/// depends on that. It bounds how long the sessions of one that is fenced, and cut off, go on.
-pub const SOLE_WRITER_LEASE: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// A claim that is read only to be dropped.
+#[derive(Deserialize)]
+#[expect(dead_code, reason = "the fields give the stored layout")]
 pub struct Claim {
-    /// The one in which its holder was first elected.
-    pub term: Term,
-    pub holder: ClaimHolder,
+    term: Term,
+    holder: ClaimHolder,
 }
 
-/// Whom to ask whether a claim is still held. The rules of the log do not look inside.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ClaimHolder {
-    pub compute: ComputeId,
-    pub host: NodeName,
-    pub boot: BootId,
-    pub lock: LockId,
+#[derive(Deserialize)]
+#[expect(dead_code, reason = "the fields give the stored layout")]
+struct ClaimHolder {
+    compute: ComputeId,
+    host: NodeName,
+    boot: BootId,
+    lock: LockId,
 }
 
-/// An exclusive lock that a host holds for as long as its process lives.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct LockId {
-    pub kernel_boot: u128,
-    pub device: u64,
-    pub inode: u64,
+#[derive(Deserialize)]
+#[expect(dead_code, reason = "the fields give the stored layout")]
+struct LockId {
+    kernel_boot: u128,
+    device: u64,
+    inode: u64,
+}
+
+/// Stands where an `Option<Claim>` did. It is written as `None`, and read from either.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct NoClaim;
+
+impl Serialize for NoClaim {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_none()
+    }
+}
+
+impl<'a> Deserialize<'a> for NoClaim {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+        Option::<Claim>::deserialize(from).map(|_| Self)
+    }
 }

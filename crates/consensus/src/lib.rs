@@ -6,7 +6,6 @@
 
 mod acceptor;
 mod asynchronous;
-mod candidacy;
 mod client;
 pub mod dates;
 pub mod enrolment;
@@ -23,10 +22,9 @@ pub mod witness;
 
 pub use acceptor::{Acceptor, Head, Record, RequestContext, Step};
 pub use asynchronous::{Unlogged, UnsavedCommits, WriterNews};
-pub use candidacy::Candidacy;
 pub use client::{Client, Goal, OperationOutcome, Proposer, QuorumOperation};
 pub use history::{LastLogPosition, TermHistory, TermLsn};
-pub use legacy::{Claim, ClaimHolder, LockId, SOLE_WRITER_LEASE};
+pub use legacy::Claim;
 pub use message::{
     Action, Backpressure, Intent, Outcome, Reply, Request, RequestId, Status, TimelineState,
 };

@@ -4,11 +4,10 @@
 //! no newer one.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use silt_base::{Lsn, Member, Membership, Term, planted};
 
-use crate::{Claim, LastLogPosition, Status, TermHistory, TimelineState, Trust};
+use crate::{LastLogPosition, Status, TermHistory, TimelineState, Trust};
 
 pub type Statuses = BTreeMap<Member, Status>;
 
@@ -134,17 +133,10 @@ pub fn election_result(
         true => LastLogPosition { term: vote.promised, end: vote.end },
         false => vote.reach(),
     })?;
-    let claim = claim(votes).filter(|_| !planted::is_on("elections-drop-claims"));
     Some(ElectionResult {
-        history: donor.history.continued(term, donor.end, donor.commit).with_claim(claim.cloned()),
+        history: donor.history.continued(term, donor.end, donor.commit),
         sealed: votes.values().any(|vote| vote.timeline_state == TimelineState::Sealed),
     })
-}
-
-/// The claim that may still be held, if `statuses` are a quorum's. It is in the newest history,
-/// which need not be that of the most advanced log.
-pub fn claim(statuses: &Statuses) -> Option<&Arc<Claim>> {
-    statuses.values().map(|status| &status.history).max_by_key(|history| history.term())?.claim()
 }
 
 /// The commit rule: how far a quorum holds the log of `term`.

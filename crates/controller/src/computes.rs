@@ -4,7 +4,6 @@
 //! reaches that host. Ending it stops the compute, and lets a successor fence it.
 
 mod asynchronous;
-mod legacy;
 mod lost_readers;
 mod stops;
 
@@ -129,19 +128,14 @@ impl Computes {
                 .flat_map(Slot::computes)
                 .cloned()
                 .partition(|compute| !compute.is_writer());
-            let kill = async |writer: &Compute| self.kill(writer).await.map(|()| writer.id);
-            (slots.is_some().then_some(readers), join_all(writers.iter().map(kill)).await)
+            join_all(writers.iter().map(|writer| self.kill(writer))).await;
+            slots.is_some().then_some(readers)
         };
-        let (end, (readers, killed)) = tokio::join!(seal, kill_writers);
+        let (end, readers) = tokio::join!(seal, kill_writers);
         let survivors = match readers {
             Some(readers) if end.is_ok() => Some(self.kill_readers(readers).await),
             readers => readers,
         };
-        if let Ok(Head { claim: Some(claim), .. }) = &end
-            && !killed.contains(&Ok(claim.holder.compute))
-        {
-            Box::pin(self.outlast_holder(claim)).await;
-        }
         (end, survivors)
     }
 

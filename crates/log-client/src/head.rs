@@ -1,13 +1,12 @@
 //! Where a log ends, and what its writer may have acknowledged beyond that.
 
 use std::future::ready;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use silt_base::{Generation, Lsn, Member, Result, Term};
 use silt_consensus::quorum::{self, Statuses};
-use silt_consensus::{Candidacy, Claim, Goal, Status, TermLsn, UnsavedCommits, WriterNews};
+use silt_consensus::{Goal, Status, TermLsn, UnsavedCommits, WriterNews};
 
 use crate::Log;
 
@@ -28,8 +27,6 @@ pub struct Head {
     /// Whether a quorum remembers a writer. Otherwise `silence` may be only the age of processes that
     /// have just become members.
     pub is_silence_witnessed: bool,
-    /// That of a sole writer, which may still be answering.
-    pub claim: Option<Arc<Claim>>,
 }
 
 impl From<Lsn> for Head {
@@ -44,7 +41,6 @@ impl From<Lsn> for Head {
             generation,
             silence,
             is_silence_witnessed: false,
-            claim: None,
         }
     }
 }
@@ -90,19 +86,18 @@ impl Log {
     /// Fences the writer that `head` has seen, and settles where its WAL ends. It fails as
     /// `Superseded` if another has been elected since, and leaves that one alone.
     pub async fn depose_writer_of(&self, head: &Head) -> Result<Head> {
-        let candidacy = Candidacy { deposes_through: Some(head.term), ..Candidacy::default() };
-        self.end_as(Goal::Depose, candidacy).await
+        self.end_as(Goal::Depose, Some(head.term)).await
     }
 
     pub(crate) async fn end_after(&self, goal: Goal) -> Result<Head> {
-        self.end_as(goal, Candidacy::default()).await
+        self.end_as(goal, None).await
     }
 
-    pub(crate) async fn end_as(&self, goal: Goal, candidacy: Candidacy) -> Result<Head> {
+    async fn end_as(&self, goal: Goal, deposes_through: Option<Term>) -> Result<Head> {
         let Some(membership) = self.membership() else {
             return self.empty_end(goal).await.map(Head::from);
         };
-        let (outcome, operation) = self.run(goal, candidacy, membership).await?;
+        let (outcome, operation) = self.run(goal, deposes_through, membership).await?;
         let (position, statuses) = (outcome.position, operation.statuses());
         let with_author = Some(operation.term_lsn()).filter(|it| it.position == position);
         let remembers =
@@ -115,7 +110,6 @@ impl Log {
             generation: operation.membership().generation,
             silence: statuses.values().map(|it| it.silence).min().unwrap_or_default(),
             is_silence_witnessed: quorum::is_reached(operation.membership(), statuses, remembers),
-            claim: operation.claim().cloned(),
         })
     }
 }

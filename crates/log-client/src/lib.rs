@@ -6,7 +6,6 @@ pub mod archive;
 mod census;
 mod dates;
 mod head;
-mod legacy;
 mod log;
 pub mod members_object;
 mod reader;

@@ -14,8 +14,8 @@ use silt_base::{
 };
 use silt_consensus::quorum::{self, Statuses};
 use silt_consensus::{
-    Action, Backpressure, Candidacy, Claim, Client, Goal, OperationOutcome, Outcome,
-    QuorumOperation, Reply, Request, TimelineState,
+    Action, Backpressure, Client, Goal, OperationOutcome, Outcome, QuorumOperation, Reply, Request,
+    TimelineState,
 };
 use silt_objects::Objects;
 use silt_wire::Dialer;
@@ -126,7 +126,7 @@ impl Log {
         let Some(membership) = self.membership() else {
             return Ok((self.empty_end(Goal::Head).await?, Term(0)));
         };
-        let (head, operation) = self.run(Goal::Head, Candidacy::default(), membership).await?;
+        let (head, operation) = self.run(Goal::Head, None, membership).await?;
         let is_open = operation.timeline_state() == TimelineState::Open;
         let term = operation.statuses().values().map(|it| it.history.term()).max();
         is_open
@@ -135,9 +135,8 @@ impl Log {
     }
 
     /// Fences the present writer, if there is one, and leaves the log open to the next.
-    /// A claim stays, and is returned.
-    pub async fn depose(&self) -> Result<Option<Arc<Claim>>> {
-        Ok(self.end_after(Goal::Depose).await?.claim)
+    pub async fn depose(&self) -> Result<()> {
+        self.end_after(Goal::Depose).await.map(drop)
     }
 
     /// Fences every writer for good and returns the final end. The log stays readable.
@@ -364,7 +363,7 @@ impl Log {
 
     async fn achieve(&self, goal: Goal) -> Result<OperationOutcome> {
         match self.membership() {
-            Some(membership) => Ok(self.run(goal, Candidacy::default(), membership).await?.0),
+            Some(membership) => Ok(self.run(goal, None, membership).await?.0),
             None => {
                 Ok(OperationOutcome { position: self.empty_end(goal).await?, is_unanimous: true })
             }
@@ -374,7 +373,7 @@ impl Log {
     pub(crate) async fn run(
         &self,
         goal: Goal,
-        candidacy: Candidacy,
+        deposes_through: Option<Term>,
         membership: Arc<Membership>,
     ) -> Result<(OperationOutcome, QuorumOperation)> {
         let mut operation = QuorumOperation::new(
@@ -385,7 +384,7 @@ impl Log {
             rand::random(),
             now(),
         )
-        .with_candidacy(candidacy);
+        .deposing_through(deposes_through);
         let (replies, mut inbox) = mpsc::channel(QUEUED_REPLIES_MAX);
         let mut refusing = BTreeSet::new();
         let (wait, mut rounds) = (Wait::begin(), 0);

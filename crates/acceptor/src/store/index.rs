@@ -20,6 +20,7 @@ use super::witnessed::Witnessed;
 use super::{Identity, LogId};
 use crate::disk::{Disk, File, space_error};
 use crate::journal::{Layout, Position};
+use silt_consensus::Claim;
 
 /// The version of all that is on the disk: the index, the journal and its entries.
 const FORMAT: u32 = 4;
@@ -281,7 +282,7 @@ fn write(
             known_forgotten.fetch_max(latest, Ordering::SeqCst);
         }
         for &(id, ref timeline) in changed {
-            timelines.insert(key(id), &*encode_timeline(timeline))?;
+            timelines.insert(key(id), &*encode(timeline))?;
             if timeline.is_holding() {
                 holding.insert(key(id), ())?;
                 continue;
@@ -330,18 +331,12 @@ fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {
     value.ok_or_else(|| Error::damaged("a row of the index is damaged"))
 }
 
-/// Its claim follows it, if it has one.
-fn encode_timeline(timeline: &Timeline) -> Vec<u8> {
-    timeline.acceptor.claim().map_or_else(|| encode(timeline), |claim| encode(&(timeline, claim)))
-}
-
+/// Earlier releases put a claim after the timeline if it had one.
 fn decode_timeline(bytes: &[u8]) -> Result<Timeline> {
-    if let (timeline, []) = decode_start(bytes)? {
-        return Ok(timeline);
+    match decode_start(bytes)? {
+        (timeline, []) => Ok(timeline),
+        _ => decode::<(Timeline, Claim)>(bytes).map(|(timeline, _)| timeline),
     }
-    let (mut timeline, claim): (Timeline, _) = decode(bytes)?;
-    timeline.acceptor.restore_claim(claim);
-    Ok(timeline)
 }
 
 /// The database may panic on a damaged page.
@@ -389,21 +384,27 @@ impl redb::StorageBackend for Backend {
 
 #[cfg(test)]
 mod tests {
-    use silt_base::{BootId, ComputeId, Term};
-    use silt_consensus::{Claim, ClaimHolder, LockId};
+    use silt_base::{BootId, ComputeId, Lsn, NodeName, Term};
+    use silt_consensus::Record;
 
     use super::*;
 
     #[test]
-    fn a_row_keeps_its_claim() {
-        let (host, lock) = ("host".parse().unwrap(), LockId::default());
-        let holder = ClaimHolder { compute: ComputeId(1), host, boot: BootId(2), lock };
+    fn a_claim_is_dropped_from_a_row_and_from_a_record() {
+        let (host, lock) = ("host".parse::<NodeName>().unwrap(), (4_u128, 5_u64, 6_u64));
+        let claim = (Term(3), (ComputeId(1), host, BootId(2), lock));
+        const ADOPT_CLAIMED: u8 = 10;
+        let record = |claim| (ADOPT_CLAIMED, vec![(Term(3), Lsn(7))], claim, Lsn(8), true);
+        let [claimed, plain] =
+            [Some(claim), None].map(|claim| decode::<Record>(&encode(&record(claim))).unwrap());
+        assert_eq!(claimed, plain);
+        assert!(matches!(claimed, Record::AdoptClaimed { end: Lsn(8), sealed: true, .. }));
+
         let mut timeline = Timeline::default();
-        assert_eq!(decode_timeline(&encode(&timeline)).unwrap().acceptor.claim(), None);
-        timeline.acceptor.restore_claim(Arc::new(Claim { term: Term(3), holder }));
-        assert_eq!(
-            decode_timeline(&encode_timeline(&timeline)).unwrap().acceptor,
-            timeline.acceptor
-        );
+        timeline.acceptor.apply(&claimed);
+        for row in [encode(&timeline), encode(&(&timeline, claim))] {
+            assert_eq!(decode_timeline(&row).unwrap().acceptor, timeline.acceptor);
+        }
+        assert!(decode_timeline(&encode(&(&timeline, Term(3)))).is_err());
     }
 }

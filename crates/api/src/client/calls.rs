@@ -68,7 +68,7 @@ impl Client {
         self.call(Method::POST, &["nodes", node, "vouch"], json(&Vouch { start })).await
     }
 
-    /// Says that the run `boot` of a compute host has ended, which frees its disposable forks.
+    /// Says that the run `boot` of a compute host has ended, so that no request waits for it.
     pub async fn declare_off(&self, node: &str, boot: &str) -> Result<()> {
         let request = DeclareOff { boot: boot.to_owned() };
         self.call(Method::POST, &["nodes", node, "declare-off"], json(&request))

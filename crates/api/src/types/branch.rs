@@ -11,7 +11,7 @@ use super::{At, Timestamp};
 pub struct Branch {
     pub tenant: String,
     pub name: String,
-    /// Tells it from other branches that have had its name. Silt 0.2 does not give it.
+    /// Tells it from other branches that have had its name.
     pub id: Option<String>,
     /// The history that the name points at. Reset and restore change it.
     #[schema(value_type = String)]
@@ -31,9 +31,6 @@ pub struct Branch {
     /// It cannot be deleted, reset or given a time to live.
     #[serde(default)]
     pub protected: bool,
-    /// Silt 0.2 made it, and it may still be tied to its host. It becomes ordinary by itself.
-    #[serde(default)]
-    pub disposable: bool,
     /// What its maker called it, to recognise it later.
     pub label: Option<String>,
     /// Its Postgres URL, password included. Lists leave it out, and a forks-only token gets it only
@@ -77,9 +74,6 @@ pub struct CreateBranch {
     /// connection. The reply does not wait for that: its URL works straight away.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub start: bool,
-    /// Has no effect. Clients of Silt 0.2 send it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub disposable: bool,
 }
 
 impl CreateBranch {
@@ -97,19 +91,11 @@ pub struct UpdateBranch {
     #[serde(default, deserialize_with = "given", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub ttl_seconds: Option<Option<u64>>,
-    /// False makes a disposable fork of Silt 0.2 ordinary at once, and fails while its host is
-    /// silent. True is refused.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub disposable: Option<bool>,
 }
 
 impl UpdateBranch {
     pub fn expire_after(ttl_seconds: Option<u64>) -> Self {
-        Self { ttl_seconds: Some(ttl_seconds), ..Self::default() }
-    }
-
-    pub fn make_ordinary() -> Self {
-        Self { disposable: Some(false), ..Self::default() }
+        Self { ttl_seconds: Some(ttl_seconds) }
     }
 }
 

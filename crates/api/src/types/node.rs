@@ -131,6 +131,6 @@ pub struct HeldLogs {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DeclareOff {
-    /// Which run, as the error about a disposable fork names it.
+    /// Which run, as the error that advises this names it.
     pub boot: String,
 }

@@ -64,22 +64,14 @@ impl Origin {
         let fork = spec.lineage.timeline.start;
         let early =
             async { Ok(OptionFuture::from(spec.is_first_writer.then(|| open(fork))).await) };
-        let election = Role::claim(
-            spec,
-            host.identity.holder(spec.id),
-            dialer,
-            &host.options,
-            &host.wal_lanes,
-        );
+        let election = Role::claim(spec, dialer, &host.options, &host.wal_lanes);
         let ((role, lsn), early) = tokio::try_join!(election, early)?;
         let ((mut snapshot, is_repaired), mut storage) = match early.filter(|_| lsn == fork) {
             Some(opened) => opened?,
             None => open(lsn).await?,
         };
         let access = if role.writer().is_some() { Access::Write } else { Access::Read };
-        if spec.follows_origins {
-            snapshot.follow_origins();
-        }
+        snapshot.follow_origins();
         if spec.mode == ComputeMode::Writer {
             snapshot.end_writer(fork);
         }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use silt_base::{ComputeId, Error, Result, TenantId, TimelineId};
-use silt_consensus::ClaimHolder;
 use silt_wire::protocol::compute::{self, CancelKey, ComputeInfo, ComputeSpec, ServerLog};
 use silt_wire::{ComputeMode, Principal, Role};
 
@@ -111,21 +110,6 @@ impl compute::Service for Calls {
         let entry = self.0.roster.lock().find(id)?;
         entry.started().await?.set_protected(is_protected);
         Ok(())
-    }
-
-    async fn answer_for(&self, caller: &Principal, holder: ClaimHolder, kill: bool) -> Result<()> {
-        caller.require(&[Role::Controller])?;
-        self.0.services.identity.check_answers_for(&holder)?;
-        if kill {
-            self.stop(caller, holder.compute, true).await?;
-            self.0.services.identity.outlast(&holder).await;
-        }
-        Ok(())
-    }
-
-    async fn release_claim(&self, caller: &Principal, id: ComputeId) -> Result<()> {
-        self.inspect(caller, id).await?;
-        Err(Error::conflict("only a host of Silt 0.2 releases a claim"))
     }
 
     async fn save_commits(&self, caller: &Principal, id: ComputeId) -> Result<()> {

@@ -37,7 +37,6 @@ use self::cancel_keys::CancelKeys;
 use self::roster::{Entry, Roster};
 use self::server_logs::ServerLogs;
 use crate::compute::{Compute, HostServices};
-use crate::legacy::HostIdentity;
 use crate::memory::Memory;
 use crate::metrics::METRICS;
 use crate::options::Options;
@@ -75,7 +74,6 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
     // A huge page for each small thread and each launcher would outweigh the computes themselves.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     let options = Arc::new(options);
-    let identity = HostIdentity::lock(node.name(), node.boot(), node.dir())?;
     let launcher = Launcher::open(node.dir(), options.clone()).await?;
     let protection = launcher.protection();
     tracing::info!(%protection, "computes are sandboxed");
@@ -91,7 +89,6 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
         admission: Admission::new(options.computes_max),
         lanes: Arc::new(Lanes::separate(options.lanes)),
         services: HostServices {
-            identity,
             page_caches: PageCaches::open(
                 node.dir().join(CACHE_DIRECTORY),
                 options.page_cache,

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use silt_base::{Error, ErrorKind, Lsn, Result, Term, planted};
-use silt_consensus::{Candidacy, ClaimHolder};
+use silt_base::{Error, ErrorKind, Lsn, Result, Term};
 use silt_log_client::{Acceptors, Log, Writer, WriterOptions};
 use silt_wire::protocol::compute::ComputeSpec;
 use silt_wire::transport::lanes::Lanes;
@@ -34,7 +33,6 @@ impl Role {
     /// Also returns the LSN to start at.
     pub async fn claim(
         spec: &ComputeSpec,
-        holder: ClaimHolder,
         dialer: &Dialer,
         options: &Options,
         lanes: &Arc<Lanes>,
@@ -45,20 +43,16 @@ impl Role {
         }
         let log = Acceptors::new(dialer).log(spec.lineage.tenant, &spec.lineage.timeline);
         let log = log.with_lanes(lanes.clone());
-        let claims = spec.is_disposable && planted::is_on("forks-are-disposable");
-        let claimant = claims.then_some(holder);
-        let candidacy =
-            Candidacy { released: spec.released_claim, claimant, deposes_through: None };
         tokio::select! {
             biased;
-            claimed = Self::elect(&log, candidacy, options.quorum_patience) => claimed,
+            claimed = Self::elect(&log, options.quorum_patience) => claimed,
             outage = log.outage(options.connect_patience) => Err(outage),
         }
     }
 
     /// Waits for room as long as a commit would, so a passing shortage makes nobody read-only.
-    async fn elect(log: &Log, candidacy: Candidacy, patience: Duration) -> Result<(Self, Lsn)> {
-        match log.elect(WriterOptions { patience, candidacy, ..Default::default() }).await {
+    async fn elect(log: &Log, patience: Duration) -> Result<(Self, Lsn)> {
+        match log.elect(WriterOptions { patience, ..Default::default() }).await {
             Ok((writer, end)) => {
                 if writer.has_room() || timeout(patience, until_room(log)).await.is_ok() {
                     return Ok((Self::Writer(writer), end));

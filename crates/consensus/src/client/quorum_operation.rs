@@ -16,8 +16,7 @@ use super::repair::Repair;
 use super::{Client, Proposer};
 use crate::quorum::{self, ElectionResult, Saved, Statuses};
 use crate::{
-    Action, Backpressure, Candidacy, Claim, Intent, Outcome, Reply, Request, TermLsn,
-    TimelineState, WRITER_SILENCE,
+    Action, Backpressure, Intent, Outcome, Reply, Request, TermLsn, TimelineState, WRITER_SILENCE,
 };
 
 /// Rounds of questions start this far apart and slow down, doubling.
@@ -38,7 +37,7 @@ pub enum Goal {
     Head,
     /// A term for a new writer, with the log's end committed in it.
     Lead,
-    /// A term for nobody. It fences the writer, and leaves any claim standing.
+    /// A term for nobody. It fences the writer.
     Depose,
     /// A committed end that no writer will ever move.
     Seal,
@@ -61,7 +60,7 @@ pub struct OperationOutcome {
 #[derive(Debug)]
 pub struct QuorumOperation {
     goal: Goal,
-    candidacy: Candidacy,
+    deposes_through: Option<Term>,
     peers: Peers,
     seed: u64,
     patience: Duration,
@@ -99,7 +98,7 @@ impl QuorumOperation {
     ) -> Self {
         let mut operation = Self {
             goal,
-            candidacy: Candidacy::default(),
+            deposes_through: None,
             peers: Peers::new(start, membership, matches!(goal, Goal::Lead | Goal::Depose)),
             seed,
             patience,
@@ -128,14 +127,10 @@ impl QuorumOperation {
         operation
     }
 
+    /// With a `term`, it fails as `Superseded` rather than depose a writer elected after that.
     #[must_use]
-    pub fn with_candidacy(self, candidacy: Candidacy) -> Self {
-        Self { candidacy, ..self }
-    }
-
-    /// After a head, a seal or a deposing: the claim that may still be held.
-    pub fn claim(&self) -> Option<&Arc<Claim>> {
-        quorum::claim(self.peers.statuses())
+    pub fn deposing_through(self, term: Option<Term>) -> Self {
+        Self { deposes_through: term, ..self }
     }
 
     /// Once there is a result, only the last requests remain to be sent.
@@ -202,25 +197,13 @@ impl QuorumOperation {
         let peers = &self.peers;
         if let Some(won) = self.election.as_mut().and_then(|election| election.count(peers, reply))
         {
-            self.won = self.proposal(won);
+            self.won =
+                Some(ElectionResult { sealed: won.sealed || self.goal == Goal::Seal, ..won });
             self.election = None;
         }
         if self.repair.receive(&mut self.peers, reply, now) {
             self.deadline = now + self.patience;
         }
-    }
-
-    /// What to have adopted after winning an election. A writer proposes nothing against a claim.
-    fn proposal(&self, won: ElectionResult) -> Option<ElectionResult> {
-        let ElectionResult { mut history, sealed } = won;
-        if self.goal == Goal::Lead {
-            if history.claim().is_some_and(|claim| self.candidacy.yields_to(claim)) {
-                return None;
-            }
-            let claim = self.candidacy.claim_in(history.term());
-            history = history.with_claim(claim);
-        }
-        Some(ElectionResult { history, sealed: sealed || self.goal == Goal::Seal })
     }
 
     fn start_over(&mut self, now: Duration) {
@@ -320,10 +303,9 @@ impl QuorumOperation {
 
     fn campaign(&mut self) {
         let intent = match self.goal {
-            Goal::Lead | Goal::Depose => self
-                .candidacy
-                .deposes_through
-                .map_or(Intent::Write, |after| Intent::Continue { after }),
+            Goal::Lead | Goal::Depose => {
+                self.deposes_through.map_or(Intent::Write, |after| Intent::Continue { after })
+            }
             Goal::Seal => Intent::Seal,
             _ => Intent::Settle,
         };
@@ -367,14 +349,6 @@ impl QuorumOperation {
         if self.is_too_late() {
             return Some(Err(Error::superseded("a later writer has been elected")));
         }
-        // This comes before any second campaign, so the claim's holder is not disturbed.
-        if self.goal == Goal::Lead
-            && self.peers.has_heard_quorum()
-            && let Some(claim) = self.claim().filter(|claim| self.candidacy.yields_to(claim))
-        {
-            let host = claim.holder.host;
-            return Some(Err(Error::superseded(format_args!("{host} has its sole writer"))));
-        }
         if let Some(position) = self.achieved(now) {
             let is_unanimous = self.has_heard_all_who_stay() && self.are_all_heard_level();
             return Some(Ok(OperationOutcome { position, is_unanimous }));
@@ -384,7 +358,7 @@ impl QuorumOperation {
 
     /// Whether too many follow a writer that this candidate must leave alone.
     fn is_too_late(&self) -> bool {
-        let Some(term) = self.candidacy.deposes_through else { return false };
+        let Some(term) = self.deposes_through else { return false };
         let (membership, statuses) = (self.peers.membership(), self.peers.statuses());
         let may_vote = |it: &Member| statuses.get(it).is_some_and(|it| it.history.term() <= term);
         self.won.is_none()
@@ -409,7 +383,7 @@ impl QuorumOperation {
                 let committed = quorum::committed_in(membership, history.term(), statuses)?;
                 return (committed >= history.term_start()).then_some(history.term_start());
             }
-            // After a change of members the proof may be older than the statuses that show a claim.
+            // After a change of members the proof may be older than the statuses, which callers read too.
             Goal::Head => self.is_head_proven() && self.peers.has_heard_quorum(),
             Goal::HandOver => at_rest && self.is_handed_over(now),
             Goal::CatchUp => at_rest && self.election.is_none() && !self.wants_campaign(now),

@@ -65,12 +65,11 @@ impl Branches {
             if let Some(receipt) = Receipt::find(&transaction, request).await? {
                 return Ok(receipt);
             }
-            let (branch, old) = self.open(&transaction, path).await?;
+            let (branch, _) = self.open(&transaction, path).await?;
             request.caller.require_access(&branch)?;
             let orphaned = branch.parent.as_ref().map_or(", and it has no parent", |_| "");
             check_unprotected(path, &branch, &format!("reset{orphaned}"))?;
             path.tenant.check_alive(&transaction).await?.check_room_to_reset()?;
-            Box::pin(self.check_replaceable(&branch, &old)).await?;
             if branch.safeguards.was_protected {
                 self.quota.grant(path.tenant, request.caller).await?;
             }
@@ -113,7 +112,6 @@ impl Branches {
             let (branch, timeline) = self.open(&transaction, path).await?;
             request.caller.require_access(&branch)?;
             branch.check_may_become(kept.name)?;
-            Box::pin(self.check_replaceable(&branch, &timeline)).await?;
             // An operator can restore production even when forks have used up the limit.
             let granted = self.quota.grant(path.tenant, request.caller).await;
             if request.caller.tenant.is_some() {
@@ -176,7 +174,6 @@ impl Branches {
         transaction.prefetch(branch.key()).await?;
         // A writer that cannot be stopped is fenced all the same, and is stopped on reclaiming.
         let (end, mut readers) = self.computes.kill_while_sealing(old.id, self.seal(old)).await;
-        Box::pin(self.end_sole_writer(branch, old, &end)).await?;
         let (end, key) = (&end.map(|it| it.saved), &branch.key());
         let earlier = &match keeps_old_state(branch) {
             true => Vec::new(),

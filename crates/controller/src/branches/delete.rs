@@ -38,12 +38,7 @@ impl Branches {
             if let Some(receipt) = receipt {
                 return Ok((None, receipt.made.and_then(|time| time.parse().ok())));
             }
-            let branch = match self.settled(&transaction, path).await {
-                Ok(branch) => branch,
-                Err(error) => {
-                    Box::pin(self.abandon_change(&transaction, path.key(), error)).await?
-                }
-            };
+            let branch = self.settled(&transaction, path).await?;
             request.caller.require_access(&branch)?;
             check_unprotected(path, &branch, "deleted")?;
             if purge {
@@ -129,15 +124,11 @@ impl Branches {
             Reason::TenantPurge => Ok(true),
         };
         loop {
-            let finished = &self.finish_change(tenant, name).await;
+            self.finish_change(tenant, name).await?;
             let begin = self.rows.transact(|transaction| async move {
-                let key = Branch::at(tenant, name);
-                let mut branch = transaction.get(&key).await?;
+                let branch = transaction.get(&Branch::at(tenant, name)).await?;
                 if !branch.as_ref().map_or(Ok(false), is_doomed)? {
-                    return finished.clone().map(|()| false);
-                }
-                if let Err(error) = finished.clone() {
-                    branch = Some(Box::pin(self.abandon_change(&transaction, key, error)).await?);
+                    return Ok(false);
                 }
                 match (branch.filter(|branch| branch.change.is_none()), reason) {
                     (Some(branch), Reason::Expiry) => {

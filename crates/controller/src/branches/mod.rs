@@ -4,7 +4,6 @@ mod change;
 mod delete;
 mod empty_tables;
 mod late_seals;
-mod legacy;
 mod logins;
 mod moving;
 mod past;
@@ -32,8 +31,8 @@ use crate::cluster::Nodes;
 use crate::computes::Computes;
 use crate::history::{self, History};
 use crate::rows::{
-    AuditEntry, Branch, BranchId, Caller, Disposability, Eras, Receipt, RequestId, Row, Rows,
-    Safeguards, Task, Tenant, Timeline, Transaction, Work,
+    AuditEntry, Branch, BranchId, Caller, Eras, Receipt, RequestId, Row, Rows, Safeguards, Task,
+    Tenant, Timeline, Transaction, Work,
 };
 
 /// A branch as a request names it, in a tenant that the caller was found to reach.
@@ -201,7 +200,6 @@ pub fn new_branch(name: &str, timeline: &Timeline, created_at: Timestamp) -> Bra
         safeguards: Safeguards::default(),
         label: None,
         continues: None,
-        disposability: Disposability::Never,
         has_superuser: false,
         rewinds: 0,
         rescues: 0,

@@ -133,12 +133,7 @@ impl Branches {
                         return Err(Error::unavailable(error));
                     }
                 }
-                fenced => {
-                    if let Some(claim) = fenced?.claim {
-                        self.computes.outlast_holder(&claim).await;
-                    }
-                    break;
-                }
+                fenced => return fenced.map(drop),
             }
         }
         Ok(())

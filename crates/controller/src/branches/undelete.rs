@@ -39,7 +39,6 @@ impl Branches {
                 return Err(taken(target).context("give it another name"));
             }
             deleted.branch.check_may_become(target.name)?;
-            Box::pin(self.end_sole_writer_of(&deleted)).await?;
             remove(&transaction, &deleted);
             if tenant.policy.sanitizing == Sanitizing::InDoubt {
                 sanitizing::close(&transaction, &deleted.branch).await?;
@@ -51,12 +50,7 @@ impl Branches {
             }
             let origin = deleted.branch.origin_of(deleted.sealed);
             let continues = Some(Continuation { timeline: deleted.branch.timeline, origin });
-            let branch = Branch {
-                name: target.name.into(),
-                continues,
-                disposability: deleted.branch.disposability.given_up(),
-                ..deleted.branch
-            };
+            let branch = Branch { name: target.name.into(), continues, ..deleted.branch };
             put_branch(&transaction, &branch);
             transaction.put(&Receipt::about(request, branch.id));
             let detail = format_args!("{} was deleted at {}", path.name, deleted.deleted_at);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use silt_base::{ClusterVersion, Error, NodeName, Result, Shard, TenantId};
+use silt_base::{Error, NodeName, Result, Shard, TenantId};
 use silt_wire::drain::Drain;
 use silt_wire::protocol::pages::{self, LastCopies};
 
@@ -29,10 +29,10 @@ impl Shards {
         self.handed_over.lock().insert(server.row.name, server.row.boot);
     }
 
-    /// Has `server` upload the WAL that only it has, and returns what is left. One that is silent, or
-    /// of Silt 0.2, cannot be asked, and must drain all the same.
+    /// Has `server` upload the WAL that only it has, and returns what is left. One that is silent
+    /// cannot be asked, and must drain all the same.
     pub async fn save_last_copies(&self, server: &Known) -> LastCopies {
-        if server.is_silent() || server.row.newest_cluster_version < ClusterVersion::SAFE_RESTORES {
+        if server.is_silent() {
             return LastCopies::In(Vec::new());
         }
         let client = pages::Client::new(&self.dialer, server.row.name);

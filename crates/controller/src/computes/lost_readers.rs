@@ -4,7 +4,7 @@
 //! So a request that voids their URLs takes effect at once, but succeeds only once their hosts have answered.
 
 use futures::future::join_all;
-use silt_base::{Error, Result, TimelineId};
+use silt_base::{BootId, Error, NodeName, Result, TimelineId};
 use silt_wire::protocol::compute;
 
 use super::{Computes, PROMPT_ANSWER};
@@ -95,6 +95,15 @@ impl Computes {
             forget.await
         };
         join_all(self.rows.all(prefix).await?.iter().map(end)).await.into_iter().collect()
+    }
+
+    /// For a run of a host that is heard. A declaration would otherwise cover its later readers too.
+    pub(super) async fn withdraw_declaration(&self, host: NodeName, boot: BootId) -> Result<()> {
+        if let Some(mistaken) = self.rows.get(&EndedBoot::at(host, boot)).await? {
+            tracing::warn!(%host, "a host that was declared off is running");
+            self.rows.write(|transaction| transaction.delete(mistaken.key())).await?;
+        }
+        Ok(())
     }
 
     async fn end_all(&self, readers: &[LostReader], done: &str) -> Result<()> {

@@ -7,12 +7,10 @@ use std::collections::{HashMap, HashSet};
 use std::iter::successors;
 
 use futures::{StreamExt, TryStreamExt};
-use silt_base::{ClusterVersion, Lsn, Result, TimelineId};
+use silt_base::{Lsn, Result, TimelineId};
 
 use super::{History, row_of};
-use crate::rows::{
-    Abandoned, Branch, DeletedBranch, Key, Pin, Row, Timeline, TimelineRef, Version, Work,
-};
+use crate::rows::{Abandoned, Branch, DeletedBranch, Pin, Row, Timeline, TimelineRef, Work};
 
 /// Pins are listed as of one moment, and so in one page. A timeline that has more keeps its history.
 const PINS_MAX: usize = 20_000;
@@ -110,9 +108,7 @@ impl History {
     ) -> Result<Option<Lsn>> {
         let last_pin = last_pin.max(timeline.horizon);
         let (pins, beyond) = (Pin::on(timeline.id), Pin::past(timeline.id, last_pin));
-        let is_too_old = |it: Version| it.cluster < ClusterVersion::RECORDED_ENDINGS;
         if last_pin >= timeline.abandoned.map_or(end, |it| it.after)
-            || self.rows.get(&Key::<Version>::all()).await?.is_none_or(is_too_old)
             || !self.rows.page(&pins, Some(&beyond), 1).await?.is_empty()
         {
             return Ok(timeline.abandoned.map(|it| it.after));

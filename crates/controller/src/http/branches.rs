@@ -97,7 +97,7 @@ async fn get_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Bra
     Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
 }
 
-/// Changes or removes a branch's time to live, or makes a disposable fork ordinary.
+/// Changes or removes a branch's time to live.
 #[utoipa::path(patch, path = "/v1/tenants/{tenant}/branches/{branch}", tag = "branches",
     params(TenantName, BranchName), request_body = UpdateBranch,
     responses((status = OK, body = Branch)))]
@@ -109,17 +109,6 @@ async fn update_branch(
     let request = on.call.request.with_body(&wanted);
     let (rows, branches) = (&controller.rows, &controller.branches);
     let update = || async {
-        match wanted.disposable {
-            Some(true) => return Err(Error::invalid("no fork can be made disposable")),
-            Some(false) if !rows.has_receipt(request).await? => {
-                let branch = branches.get(on.path()).await?;
-                request.caller.require_access(&branch)?;
-                let audit = on.path().audit(request, "branch.make-ordinary");
-                branches.make_ordinary(&branch, Some(&audit)).await?;
-            }
-            _ => {}
-        }
-        // Only the last step writes the receipt.
         match wanted.ttl_seconds.map(|ttl| ttl.map(Duration::from_secs)) {
             Some(ttl) => branches.set_time_to_live(on.path(), ttl, request).await,
             None => {
@@ -330,7 +319,6 @@ fn show(tenant: &Tenant, branch: rows::Branch) -> Branch {
     Branch {
         tenant: tenant.facts.name.clone(),
         protected: branch.safeguards.is_protected,
-        disposable: branch.disposability == rows::Disposability::Disposable,
         label: branch.label,
         name: branch.name,
         id: Some(branch.id.to_string()),

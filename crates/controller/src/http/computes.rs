@@ -42,7 +42,7 @@ async fn start_compute(
 ) -> LiveReply<Compute> {
     let rows = &controller.rows;
     let (compute, info) = if wanted.takeover {
-        // Its receipt names no body, or a controller of Silt 0.2 would refuse a repeat.
+        // Its receipt names no body, as under Silt 0.3, whose controllers may get the repeat.
         let wake = || controller.waker.wake(on.path(), Occasion::Takeover(on.call.request));
         rows.answer(on.call.request, wake).await?
     } else {

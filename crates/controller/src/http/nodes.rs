@@ -106,9 +106,9 @@ async fn vouch_for_node(
     Ok(Live(Json(show(&controller, node).await?)))
 }
 
-/// Says that one run of a compute host has ended, so that no rotation or disposable fork waits for it.
+/// Says that one run of a compute host has ended, so that no request waits for its read-only computes.
 ///
-/// If its machine is only frozen, their sessions can get stale answers just after it thaws.
+/// If its machine is only frozen, an old read-only URL may work just after it thaws.
 #[utoipa::path(post, path = "/v1/nodes/{node}/declare-off", tag = "nodes", params(Named),
     request_body = DeclareOff, responses((status = OK, body = Done)))]
 async fn declare_off(
@@ -122,15 +122,10 @@ async fn declare_off(
     if latest.as_ref().is_some_and(|node| !node.is_silent()) {
         return Err(Error::conflict(format_args!("{host} is still heard")).into());
     }
-    // Only claims remember an earlier run, or a host that was removed. They go once it is declared
-    // off, so that is looked up last.
-    let is_known = latest.is_some()
-        || controller.branches.is_any_claimed_by(host, boot).await?
-        || controller.rows.get(&EndedBoot::at(host, boot)).await?.is_some();
-    if !is_known {
+    if latest.is_none() && controller.rows.get(&EndedBoot::at(host, boot)).await?.is_none() {
         return Err(Error::not_found(format_args!(
-            "no run {boot} of {host} is known to the catalog, or to the acceptors that answer; copy \
-             the command from the fork's error"
+            "{boot} is not the last run of a host called {host}; copy the command from the error \
+             that advises it"
         ))
         .into());
     }

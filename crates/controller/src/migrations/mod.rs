@@ -85,9 +85,7 @@ impl<With> Step<With> {
 pub fn version_of_a_new_cluster() -> Version {
     let before_opening = BEFORE_OPENING.iter().map(|step| step.name);
     let steps = before_opening.chain(IN_BACKGROUND.iter().map(|step| step.name));
-    let (oldest, newest) = release::cluster_versions().into_inner();
-    let is_old = silt_base::planted::is_on("new-clusters-are-not-upgraded");
-    Version::new(if is_old { oldest } else { newest }, steps)
+    Version::new(*release::cluster_versions().end(), steps)
 }
 
 /// Refuses a cluster that is too new for this program, and otherwise leaves every row

@@ -52,8 +52,6 @@ pub struct Branch {
     pub time_to_live: Option<Duration>,
     /// How far `created_at` is before the cluster's time then, since a controller's clock was behind.
     pub dated_early_by: Duration,
-    #[serde(default)]
-    pub disposability: Disposability,
     /// `app` is a superuser here. It never changes, and forks inherit it, since a superuser can
     /// leave itself a way back. No reset or restore brings a fork's state into its parent.
     #[serde(default)]
@@ -68,26 +66,6 @@ pub struct Branch {
     /// How often its computes were told to stop. A wake from before a stop must not undo it.
     #[serde(default)]
     pub stops: u32,
-}
-
-/// Whether writers of Silt 0.2 claim its timeline. Only `Disposable` ever changes, and only to
-/// `Former`, so no old copy of the catalog can hide a claim.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Disposability {
-    #[default]
-    Never,
-    Disposable,
-    Former,
-}
-
-impl Disposability {
-    pub fn given_up(self) -> Self {
-        if self == Self::Disposable { Self::Former } else { self }
-    }
-
-    pub fn may_have_claim(self) -> bool {
-        self != Self::Never
-    }
 }
 
 /// Says that `timeline` goes on from the very end of `origin`, so every LSN of that means the same.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use silt_api::{FIRST_BRANCH, Timestamp};
-use silt_base::{BootId, ClusterVersion, ComputeId};
+use silt_base::{BootId, ComputeId};
 use silt_wire::ComputeMode;
 use silt_wire::Role;
 use silt_wire::health::{Check, Symptom};
@@ -160,11 +160,5 @@ async fn a_broken_page_server_is_drained_only_once_it_has_denied_having_a_last_c
     nodes.hear(&heartbeat(Role::PageServer, "mute")).unwrap();
     let mut server = nodes.roster().get(name("mute")).cloned().unwrap();
     server.health = Health::Broken;
-    // One of 0.2 cannot be asked.
-    for (version, is_empty) in
-        [(ClusterVersion::SAFE_RESTORES, false), (ClusterVersion::DRAINING, true)]
-    {
-        server.row.newest_cluster_version = version;
-        assert_eq!(healer.is_empty(&server).await, Ok(is_empty));
-    }
+    assert_eq!(healer.is_empty(&server).await, Ok(false));
 }

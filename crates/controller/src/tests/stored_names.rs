@@ -30,11 +30,15 @@ pub fn tree(value: &[u8]) -> Value {
     ciborium::from_reader(&value[1..]).unwrap()
 }
 
-/// Whether `outer` has all that `inner` has. It may have further fields.
+/// Fields that earlier releases stored, and do without. They are read and dropped.
+const RETIRED: [&str; 1] = ["disposability"];
+
+/// Whether `outer` has all that `inner` has, but for [`RETIRED`]. It may have further fields.
 pub fn includes(outer: &Value, inner: &Value) -> bool {
     match (outer, inner) {
         (Value::Map(outer), Value::Map(inner)) => inner.iter().all(|(name, inner)| {
-            outer.iter().any(|(other, outer)| name == other && includes(outer, inner))
+            name.as_text().is_some_and(|name| RETIRED.contains(&name))
+                || outer.iter().any(|(other, outer)| name == other && includes(outer, inner))
         }),
         (Value::Array(outer), Value::Array(inner)) => {
             outer.len() == inner.len() && outer.iter().zip(inner).all(|(a, b)| includes(a, b))

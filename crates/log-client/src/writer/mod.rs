@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use silt_base::waits::{self, On};
 use silt_base::{Error, Lsn, Result, Term, planted};
-use silt_consensus::{Backpressure, Candidacy, Goal};
+use silt_consensus::{Backpressure, Goal};
 use tokio::sync::oneshot;
 
 use self::link::Links;
@@ -31,12 +31,11 @@ pub struct WriterOptions {
     pub patience: Duration,
     /// [`Writer::append`] blocks while this much is unsaved.
     pub unsaved_bytes_max: u64,
-    pub candidacy: Candidacy,
 }
 
 impl Default for WriterOptions {
     fn default() -> Self {
-        Self { patience: PATIENCE, unsaved_bytes_max: 16 << 20, candidacy: Candidacy::default() }
+        Self { patience: PATIENCE, unsaved_bytes_max: 16 << 20 }
     }
 }
 
@@ -66,7 +65,7 @@ impl Writer {
             membership.ok_or_else(|| Error::invalid("the timeline has no acceptors"))?;
         // The writer's own connections open while the election runs on the shared ones.
         let links = Links::open(log, &membership);
-        let (conclusion, operation) = log.run(Goal::Lead, options.candidacy, membership).await?;
+        let (conclusion, operation) = log.run(Goal::Lead, None, membership).await?;
         let proposer = operation.into_proposer(options.patience, now());
         let proposer =
             proposer.ok_or_else(|| Error::internal("an election ended without a writer"))?;

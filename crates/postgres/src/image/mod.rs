@@ -56,7 +56,6 @@ use self::staging::StagingDirectory;
 use self::tree::Tree;
 use crate::directory::prepare_unlogged_page;
 use crate::page::{PAGE_BYTES, Page};
-use crate::state::{Item, Origins};
 use crate::{Fork, PageId, RelationFile};
 
 /// The database of a new tenant.
@@ -140,11 +139,6 @@ impl DirectoryImage {
     /// Where the log of a timeline that forks from this image begins.
     pub fn position(&self) -> Lsn {
         self.position
-    }
-
-    /// Whether it has the progress of a replication origin, which a compute of 0.2 would lose.
-    pub fn has_origins(&self) -> bool {
-        self.sources.as_slice().iter().any(|(key, _)| *key == Origins::KEY)
     }
 
     /// The length of all values together.

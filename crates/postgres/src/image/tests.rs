@@ -8,6 +8,7 @@ use super::*;
 use crate::directory::LOADED_DIRECTORIES_MAX;
 use crate::key::Database;
 use crate::state::Counters;
+use crate::state::Item;
 use crate::version_under_test;
 use crate::wal::PREPARED_BYTES_MAX;
 

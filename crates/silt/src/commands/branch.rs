@@ -32,9 +32,6 @@ pub enum Command {
         /// Start its compute at once, and print only its URL
         #[arg(long)]
         start: bool,
-        /// Has no effect: every fork fails over
-        #[arg(long)]
-        disposable: bool,
     },
     /// Show a tenant's branches as a tree
     List {
@@ -129,7 +126,7 @@ impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, output) = (context.client()?, context.output);
         match self {
-            Self::Create { new: BranchAt { path, at }, from, ttl, start, disposable: _ } => {
+            Self::Create { new: BranchAt { path, at }, from, ttl, start } => {
                 let from = within(&path.tenant, &from)?;
                 let request = CreateBranch {
                     at,

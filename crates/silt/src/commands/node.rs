@@ -42,12 +42,12 @@ pub enum Command {
         #[arg(long, value_name = "ID")]
         start: Option<String>,
     },
-    /// Say that a compute host's machine is off, to free the disposable forks that 0.2 ran there
+    /// Say that a compute host's machine is off, so that no request waits for its read-only computes to end
     ///
-    /// If it is only frozen, their sessions can get stale answers just after it thaws
+    /// If it is only frozen, an old read-only URL may work just after it thaws
     DeclareOff {
         name: NodeName,
-        /// Which run of that host, as the fork's error names it
+        /// Which run of that host, as that request's error names it
         boot: String,
     },
     /// Forget a node that is switched off and holds nothing

@@ -12,7 +12,6 @@ use silt_base::waits::{self, On};
 use silt_base::{
     BootId, ComputeId, Error, Lineage, Lsn, NodeName, Result, TenantId, Term, TimelineId, planted,
 };
-use silt_consensus::ClaimHolder;
 
 use super::pages::Routes;
 use crate::transport::handover::Ticket;
@@ -33,20 +32,20 @@ pub struct ComputeSpec {
     pub is_fork: bool,
     /// A protected fork gives way after the others.
     pub is_protected: bool,
-    /// Only Silt 0.2 sets or heeds this, and its hosts require the field.
+    /// Always false. Hosts of Silt 0.3 require the field.
     pub is_disposable: bool,
     /// `app` is to be a superuser, and the branch's ordinary password opens other superusers too.
     pub has_superuser: bool,
     /// `app` may not log in while it is a superuser.
     #[serde(default)]
     pub is_app_ordinary: bool,
-    /// Every node keeps the progress of replication origins, and always will.
+    /// Always true. Without it, a host of Silt 0.3 would not keep the progress of replication origins.
     #[serde(default)]
     pub follows_origins: bool,
     /// Every node can read the record of a first change to an unlogged relation, and always will.
     #[serde(default)]
     pub logs_unlogged_changes: bool,
-    /// The term of a claim whose holder has let go, or zero.
+    /// Always zero. Hosts of Silt 0.3 require the field.
     pub released_claim: Term,
     /// Another host can be asked. One that is short of memory then answers `Conflict` soon, and
     /// displaces nobody.
@@ -158,13 +157,6 @@ crate::service! {
 
     /// Changes what the compute's [`ComputeSpec`] said. It waits for a start that is under way.
     fn protect(id: ComputeId, is_protected: bool) -> ();
-
-    /// Succeeds only on the holder's own process, or on one that has provably followed it. With
-    /// `kill`, the holder's compute can no longer answer a client by then.
-    fn answer_for(holder: ClaimHolder, kill: bool) -> ();
-
-    /// Has a sole writer of 0.2 go on as an ordinary one. Fails with `NotFound` unless it runs.
-    fn release_claim(id: ComputeId) -> ();
 
     /// The logs of the timeline's writers that run here, or have ended and are still being saved.
     fn server_logs(timeline: TimelineId) -> Vec<ServerLog>;

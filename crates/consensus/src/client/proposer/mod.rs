@@ -179,10 +179,6 @@ impl Proposer {
         self.peers.news.note_unlogged(stage);
     }
 
-    pub fn has_claim(&self) -> bool {
-        self.source.history.claim().is_some()
-    }
-
     /// Must be called before WAL can leave on a connection that was made after the election.
     pub fn note_new_connection(&mut self, node: NodeName) {
         for (&member, stream) in &mut self.streams {

@@ -1,14 +1,13 @@
-//! Every kind of storm again, with writers that claim the timeline or that poll for their reads.
+//! Every kind of storm again, with writers that are deposed or that poll for their reads.
 
 use silt_base::planted;
 
 use super::{
     Healing, OldCatalog, OldDisks, SEEDS, Storm, calm, check_every_seed, first_failure, setting,
 };
-use crate::world::Claims;
 
-fn add_claims(storm: &mut Storm) {
-    storm.world.claims = Claims::AtRandom;
+fn add_deposals(storm: &mut Storm) {
+    storm.world.has_deposals = true;
 }
 
 fn add_polls(storm: &mut Storm) {
@@ -26,7 +25,7 @@ fn run(seed: u64, add: fn(&mut Storm)) -> u64 {
             prepare(&mut storm);
             storm.rage();
             calm::end_faults(&mut storm);
-            storm.world.let_go_of_all_claims();
+            storm.world.has_deposals = false;
             calm::demand_progress(&mut storm);
             storm
         }
@@ -54,8 +53,8 @@ fn run(seed: u64, add: fn(&mut Storm)) -> u64 {
 }
 
 #[test]
-fn a_sole_writer_has_no_successor_until_it_lets_go() {
-    check_every_seed(|seed| run(seed, add_claims));
+fn a_term_for_nobody_loses_no_commit() {
+    check_every_seed(|seed| run(seed, add_deposals));
 }
 
 #[test]
@@ -64,11 +63,8 @@ fn no_poll_confirms_a_deposed_writer_or_holds_up_a_commit() {
 }
 
 #[test]
-fn each_planted_bug_is_caught() {
-    for (bug, add) in
-        [("elections-drop-claims", add_claims as fn(&mut Storm)), ("any-poll-confirms", add_polls)]
-    {
-        let seed = first_failure(0..SEEDS, |seed| _ = planted::with(bug, || run(seed, add)));
-        println!("{bug} is caught by seed {}", seed.unwrap_or_else(|| panic!("{bug} was missed")));
-    }
+fn the_planted_bug_is_caught() {
+    let bug = "any-poll-confirms";
+    let seed = first_failure(0..SEEDS, |seed| _ = planted::with(bug, || run(seed, add_polls)));
+    println!("{bug} is caught by seed {}", seed.unwrap_or_else(|| panic!("{bug} was missed")));
 }

@@ -70,13 +70,7 @@ impl Actor {
     }
 
     /// Shows the oracle whatever the machine has concluded or acknowledged.
-    pub fn report(
-        &mut self,
-        id: super::ClientId,
-        oracle: &mut Oracle,
-        servers: &[Server],
-        now: Duration,
-    ) {
+    pub fn report(&mut self, oracle: &mut Oracle, servers: &[Server], now: Duration) {
         if let Some(operation) = self.operation.take_if(|operation| operation.result().is_some()) {
             self.result = operation.result().cloned();
             if let Some(Ok(conclusion)) = &self.result {
@@ -84,7 +78,7 @@ impl Actor {
             }
             self.writer = operation
                 .into_proposer(PATIENCE, now)
-                .map(|proposer| Writer::new(id, proposer, oracle));
+                .map(|proposer| Writer::new(proposer, oracle));
         }
         if let Some(writer) = &mut self.writer {
             writer.report(oracle);
@@ -93,10 +87,10 @@ impl Actor {
 }
 
 impl Writer {
-    fn new(id: super::ClientId, mut proposer: Proposer, oracle: &mut Oracle) -> Self {
+    fn new(mut proposer: Proposer, oracle: &mut Oracle) -> Self {
         proposer.set_laggard_bytes(LAGGARD_BYTES);
         let acknowledged = proposer.saved();
-        oracle.elect(proposer.term(), acknowledged, proposer.has_claim().then_some(id));
+        oracle.elect(proposer.term(), acknowledged);
         Self {
             proposer,
             catch_up: None,

@@ -3,7 +3,6 @@
 //! Nothing here reads a real clock or unseeded randomness, so a seed replays exactly.
 
 mod actor;
-mod claims;
 mod oracle;
 mod reconnections;
 mod recovery;
@@ -18,11 +17,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use silt_base::{Generation, Incarnation, Lsn, Member, Membership, Term};
-use silt_consensus::{Action, Candidacy, Goal, QuorumOperation, Reply, Request, Uptime};
+use silt_base::{Generation, Incarnation, Lsn, Member, Membership};
+use silt_consensus::{Action, Goal, QuorumOperation, Reply, Request, Uptime};
 
 use self::actor::{Actor, PATIENCE};
-pub use self::claims::Claims;
 use self::oracle::Oracle;
 pub use self::oracle::is_being_deleted;
 use self::recovery::Hearing;
@@ -112,7 +110,8 @@ pub struct World {
     pub refuses_news: bool,
     /// The time that restores have taken, which only epochs show. Clients need not sit it out.
     skipped: Duration,
-    pub claims: Claims,
+    /// Whether a wish for a new writer at times only deposes the last.
+    pub has_deposals: bool,
     /// Whether writers poll after each append.
     pub has_polls: bool,
     /// Whether writers often connect anew after an append.
@@ -149,7 +148,7 @@ impl World {
             skipped_runs: BTreeMap::new(),
             refuses_news: false,
             skipped: Duration::ZERO,
-            claims: Claims::Released(Term(0)),
+            has_deposals: false,
             has_polls: false,
             has_reconnections: false,
             is_tracing: false,
@@ -181,11 +180,10 @@ impl World {
     }
 
     pub fn begin(&mut self, goal: Goal, site: usize, membership: Arc<Membership>) -> ClientId {
-        let (goal, candidacy) =
-            if goal == Goal::Lead { self.candidacy() } else { (goal, Candidacy::default()) };
+        let is_deposal = goal == Goal::Lead && self.has_deposals && self.dice.random_bool(0.15);
+        let goal = if is_deposal { Goal::Depose } else { goal };
         let operation =
-            QuorumOperation::new(goal, START, membership, PATIENCE, self.dice.random(), self.now)
-                .with_candidacy(candidacy);
+            QuorumOperation::new(goal, START, membership, PATIENCE, self.dice.random(), self.now);
         self.actors.push(Actor::new(goal, operation, site, self.oracle.past()));
         let id = self.actors.len() - 1;
         self.serve_client(id);
@@ -359,7 +357,7 @@ impl World {
 
     fn serve_client(&mut self, id: ClientId) {
         self.send_requests(id);
-        self.actors[id].report(id, &mut self.oracle, &self.servers, self.now);
+        self.actors[id].report(&mut self.oracle, &self.servers, self.now);
         self.send_requests(id);
         self.catch_up_for(id);
         let actor = &mut self.actors[id];

@@ -6,7 +6,6 @@ use silt_base::{Lsn, Member, Membership, Term};
 use silt_consensus::quorum::{self, Statuses};
 use silt_consensus::{Goal, Status, TimelineState, Trust};
 
-use super::ClientId;
 use super::server::{RUN_END, Replica, Server};
 use crate::{START, offset};
 
@@ -16,8 +15,6 @@ pub struct Oracle {
     log: Vec<u8>,
     /// Each writer's first term, and the end that it found.
     elected: Vec<(Term, Lsn)>,
-    /// The sole writers that have not let go, with their first terms.
-    holders: Vec<(ClientId, Term)>,
     sealed_at: Option<Lsn>,
     is_deleted: bool,
     /// The last member whose disk went back unnoticed. Any earlier one had caught up by then.
@@ -154,16 +151,9 @@ impl Oracle {
         replica.log.get(kept.clone()) == Some(&self.log[kept])
     }
 
-    pub fn elect(&mut self, term: Term, end: Lsn, holder: Option<ClientId>) {
+    pub fn elect(&mut self, term: Term, end: Lsn) {
         assert!(self.elected.iter().all(|&(other, _)| other != term), "a term has two writers");
         self.elected.push((term, end));
-        self.holders.extend(holder.map(|id| (id, term)));
-        let newest = self.past().newest_writer;
-        assert!(self.holders.iter().all(|it| it.1 == newest), "a sole writer has a successor");
-    }
-
-    pub fn let_go(&mut self, holder: ClientId) {
-        self.holders.retain(|it| it.0 != holder);
     }
 
     /// The writer of `term` has told its client that `bytes` are saved at `start`.

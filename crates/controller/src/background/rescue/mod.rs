@@ -39,7 +39,7 @@ use crate::cluster::{Memberships, Nodes, Shards, set_membership};
 use crate::computes::Computes;
 use crate::history::{self, History};
 use crate::rows::{
-    AcceptedDisk, Announcement, EndedBoot, Holder, Row, Rows, Timeline, TimelineRef, Work, WriteOff,
+    AcceptedDisk, Announcement, Holder, Row, Rows, Timeline, TimelineRef, Work, WriteOff,
 };
 
 /// The roster may be wrong, so the acceptors are asked for this long before they are given up.
@@ -242,14 +242,7 @@ impl Rescuer {
                 "cannot fence the writer: {error}. Bring that host back, or make sure that it is off \
                  and name it in --switched-off"
             ))
-        })?;
-        // A sole writer's host may have been removed, or replaced under its name.
-        let Some(claim) = self.history.log(timeline).known_claim().await else { return Ok(()) };
-        let ended = EndedBoot { host: claim.holder.host, boot: claim.holder.boot };
-        if switched_off.contains(&ended.host) && self.computes.end_holder(&claim).await.is_err() {
-            self.rows.write(|transaction| transaction.put(&ended)).await?;
-        }
-        self.computes.end_holder(&claim).await
+        })
     }
 
     /// Uploads all committed WAL that is within reach, and returns a survey that ends there.

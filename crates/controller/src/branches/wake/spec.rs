@@ -76,7 +76,7 @@ impl Waker {
             is_protected,
             has_superuser,
             is_app_ordinary,
-            follows_origins: version >= ClusterVersion::RECORDED_ENDINGS,
+            follows_origins: true,
             logs_unlogged_changes: version >= ClusterVersion::FAITHFUL_COPIES,
             is_disposable: false,
             released_claim: Term(0),

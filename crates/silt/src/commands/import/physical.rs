@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use silt_api::{Client, FinishImport, ImportTenant, PendingImport, Tenant, Timestamp};
-use silt_base::{ClusterVersion, Error, ErrorKind, Result};
+use silt_base::{Error, ErrorKind, Result};
 use silt_postgres::image::{CopyOptions, DirectoryImage, PreparedCopy, Source};
 use tokio::task::spawn_blocking;
 
@@ -107,14 +107,6 @@ impl Run<'_> {
         self.wanted.tolerance.accept(&checkpoint.copy.omissions)?;
         let Import { ref name, shards, history, jobs, .. } = *self.wanted;
         let client = self.client.retrying_for(PATIENCE);
-        if image.has_origins()
-            && client.upgrade().await?.cluster_version < ClusterVersion::RECORDED_ENDINGS.0
-        {
-            return Err(Error::invalid(
-                "the source's replication origins would lose their progress: first run `silt \
-                 upgrade finish`, or go without them with --logical",
-            ));
-        }
         let import = match import {
             Some(import) => import,
             None => client.begin_import(&ImportTenant { name: name.clone(), shards }).await?,
