@@ -9,7 +9,7 @@ import sys
 import tempfile
 import time
 
-NEAR, FAR, PORT = "10.77.0.1", "10.77.0.2", 5432
+NEAR, FAR, PORT = "10.201.0.1", "10.201.0.2", 5432
 
 
 def sh(text):
