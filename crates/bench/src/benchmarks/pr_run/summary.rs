@@ -33,6 +33,7 @@ const HEADLINE: &str = "all but evicted tenants' first runs";
 const RATE_SHARE_MIN: f64 = 0.95;
 /// A primary commits at random times and Postgres counts late, so fewer records show no rate.
 const JUDGED_RECORDS_MIN: f64 = 200_000.0;
+const STOCK_LAG_MAX_MS: f64 = 2000.0;
 /// Each holds the tenants up to its size that the one before does not.
 const SIZES: [(&str, u64); 4] = [
     ("≤ 20 MB", 12_500_000),
@@ -174,7 +175,19 @@ fn of_noise(report: &mut Report, options: &Options, judged: &[Judged]) {
     report.figure("excess_over_faster_stock_p99_ms", strict.p99());
     if options.is_stock_beside() {
         let lags = Samples::of_durations(judged.iter().map(|run| run.stock.lag));
+        check_stock_kept_up(report, &lags);
         report.distribution("stock_began_late_ms", "all", lags);
+    }
+}
+
+/// An overloaded stock Postgres is slow, which makes every excess look smaller.
+fn check_stock_kept_up(report: &mut Report, lags: &Samples) {
+    let lag = lags.percentile(90.0);
+    if lag > STOCK_LAG_MAX_MS {
+        report.problem(format_args!(
+            "stock Postgres began a tenth of its runs {lag:.0} ms late or more, so no excess counts; \
+             give it more processors, or add --stock-afterwards"
+        ));
     }
 }
 
@@ -328,6 +341,17 @@ mod tests {
     use clap::{Args, Command, FromArgMatches};
 
     use super::*;
+
+    #[test]
+    fn a_stock_postgres_that_falls_behind_fails_the_benchmark() {
+        let problems = |late_runs: usize| {
+            let mut report = Report::default();
+            let lags = (0..100).map(|run| if run < late_runs { 12_000.0 } else { 1.0 });
+            check_stock_kept_up(&mut report, &lags.collect());
+            report.problems().len()
+        };
+        assert_eq!((problems(5), problems(50)), (0, 1));
+    }
 
     #[test]
     fn a_primary_that_misses_its_rate_fails_a_benchmark_that_is_long_enough_to_tell() {
