@@ -93,19 +93,26 @@ impl History {
         Ok(saved)
     }
 
-    /// Whether the times in commit records show that no commit in doubt was saved by `time`. A commit
-    /// is saved after the time that it bears, so the host's clock can bound stamps that may be late.
+    /// Whether the WAL in doubt has commits, and their own times show that none was saved by `time`.
+    /// A commit is saved after the time that it bears, so the host's clock can bound stamps that may
+    /// be late. WAL without a commit has no such bound: all of it, and more, may have been saved.
     async fn are_doubtful_commits_later(
         &self,
         timeline: &Timeline,
         time: Timestamp,
         saved: Saved,
     ) -> Result<bool> {
-        match self.undated_commit_by(timeline, time, saved.most).await {
+        let are_later = async {
+            Ok::<_, Error>(
+                self.locate(timeline, Moment::LastCommit, saved.most).await? > saved.least
+                    && self.undated_commit_by(timeline, time, saved.most).await? <= saved.least,
+            )
+        };
+        match are_later.await {
             Err(error) if matches!(error.kind(), ErrorKind::NotKept | ErrorKind::Invalid) => {
                 Ok(false)
             }
-            commit => Ok(commit? <= saved.least),
+            are_later => are_later,
         }
     }
 

@@ -24,7 +24,8 @@ async fn neither_a_survivor_that_lagged_nor_the_loss_of_its_dates_shifts_a_time(
     let session = cluster.connect("shop/main").await;
     let idle = Timestamp::now();
     cluster.pause_node(SURVIVOR);
-    session.execute("insert into notes values ('lagged')").await;
+    let insert = "insert into notes values ('lagged') returning pg_current_wal_insert_lsn()::text";
+    let uncommitted = session.value(insert).await;
     let lagging = Timestamp::now();
     cluster.pause_node("acceptor-1");
     let note_time = async {
@@ -45,6 +46,12 @@ async fn neither_a_survivor_that_lagged_nor_the_loss_of_its_dates_shifts_a_time(
     assert_eq!(notes_at(&cluster, "lagging", lagging).await, None);
     let present = notes_at(&cluster, "present", Timestamp::now()).await;
     assert_eq!(present.unwrap(), ["old", "lagged", "waited"]);
+
+    // This history ends as a survivor's can: with records that it stamped late, but not their commit.
+    cluster.silt(&format!("branch create shop/torn --at {uncommitted}")).await;
+    let lacking = cluster.try_silt(&format!("url shop/torn --at {lagging}")).await;
+    assert!(lacking.stderr.contains("not in the branch's present history"), "{lacking:?}");
+
     for path in cluster.tenant_objects().iter().filter(|it| it.iter().any(|part| part == "dates")) {
         std::fs::remove_file(path).unwrap();
     }
