@@ -36,7 +36,7 @@ processor time, and Silt's own code 7% and 14%. So the tests can be packed close
 | three chains of later stages beside `make test` | their whole time, if each is shorter than `make test` |
 | a small benchmark in the test of an operator's certificate | 24 processor seconds and 0.3 GiB, not 403 and 6.7 |
 
-The durability tests, the regression suite and the check of the promises keep default segments. `silt-promises` and `silt-fuzz` stay optimized,
+The durability tests, the test of a damaged journal, the regression suite and the check of the promises keep default segments. `silt-promises` and `silt-fuzz` stay optimized,
 so that their workloads do not change. The small segments are a planted switch, and no option, so a release build has no trace of them.
 
 `make` runs the stages, because a shell starts its background jobs with SIGINT ignored, and tests send that signal.
@@ -60,13 +60,14 @@ What is left to try is more code generation units for the controller, and splitt
 
 | Test | Before | Now |
 |---|---|---|
-| four in `log::reboots` and `log::places` | a start and a commit within 10 s | every timeout of a call of 10 s or more is endless, and they must still end |
+| four in `log::reboots` and `log::places` | a start and a commit within 10 s | every timeout of a call of 10 s or more is endless, and they must end within 10 s of a clock that slows down with the machine |
 | two forks in `control_plane::single_failures` | within 25 s | the same, and the client stops retrying after 25 s |
 | the cleanup in `log::rescue` | within 5 s | it counts no wait for a quorum; without the fix it counts 62 |
 | the brief pause in `branches::asynchronous_commits` | skipped its assertion after 6 s | always asserts |
-| the open bug in `log::reboots` | expected a timeout of 3 s | expects the acceptor to log that it waits for the dead peer alone |
+| the open bug in `log::reboots` | expected a timeout of 3 s | expects the acceptor to log that it waits for the dead peer alone, and then no commit for 3 s |
 
-The first row no longer catches a chain of short waits that adds up to between 10 and 120 s.
+Endless calls alone missed a chain of short waits that adds up to between 10 and 120 s. So that clock ticks a hundred times, and each tick takes 100 ms,
+or as long as starting a program and flushing a file take. A start and a commit took 0.5 s at a load of 40.
 
 Breaking the product on purpose showed that the two forks had stopped testing anything. Acceptors now place a position whose WAL they hold,
 so no page server was asked. They now fork at a trimmed position too, and fail if the controller waits for the frozen server.

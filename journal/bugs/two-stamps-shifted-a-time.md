@@ -47,7 +47,7 @@ The guess that nearly every time lies between two stamps was wrong. With one acc
 So the earlier of two stamps no longer stands on the word of the host's clock, and a time between two that are over 10 ms apart is refused, with an LSN.
 No freeze was needed to show the fault: a commit that waited 100 ms for its second acceptor showed at a time in the middle of that wait.
 
-**Cost.** Those refusals. They also come while one acceptor's clock is wrong and another lags, so `nor_does_one_acceptor_whose_clock_is_off` now allows them, and demands as many right answers as before.
+**Cost.** Those refusals. They also come while one acceptor's clock is wrong and another lags, so `nor_does_one_acceptor_whose_clock_is_off` now allows those that the acceptors' stamps bear out, and demands as many right answers as before.
 
 **Test.** `a_time_at_which_only_one_acceptor_had_a_commit_does_not_show_it`.
 

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use silt_api::{At, CreateBranch, CreateTenant, StopCompute, Timestamp};
 use silt_base::ErrorKind::{Invalid, NotKept, Unavailable};
-use silt_testkit::{Cluster, until};
+use silt_base::Lsn;
+use silt_consensus::dates::{Arrival, CLOCK_TOLERANCE, Stamp, WallTime};
+use silt_testkit::{Cluster, Credentials, until};
+use silt_wire::protocol::log;
 
 use super::times::now;
 use super::{Shop, assert_fails};
@@ -23,7 +26,8 @@ fn through(last: u32) -> String {
 impl Shop {
     /// Commits in quick succession, and checks the times just before and just after each commit.
     /// If an acceptor's clock is wrong and another lags, a time between the two right stamps is
-    /// refused. Such a commit does not count, and there may be `refusals_max` of them.
+    /// refused. Such a commit does not count, and there may be `refusals_max` of them. The stamps
+    /// must bear out each refusal.
     async fn assert_times_are_exact(&self, commits: u32, refusals_max: u32) {
         let session = self.connect("main").await;
         session.execute("insert into steps select count(*) from steps").await;
@@ -36,15 +40,45 @@ impl Shop {
             let found = [resolve(Some(before)).await, resolve(Some(after)).await];
             assert!(!found[0].as_ref().is_ok_and(|it| *it > head), "shows a later commit");
             assert!(!found[1].as_ref().is_ok_and(|it| *it <= head), "lacks an earlier commit");
-            match found.into_iter().find(Result::is_err) {
+            match found.iter().find(|it| it.is_err()) {
                 None => answered += 1,
                 Some(refusal) => {
                     refused += 1;
                     assert!(refused <= refusals_max, "{refusal:?}");
-                    assert_fails(refusal, Invalid, "an acceptor lagged");
                 }
             }
+            for (at, refusal) in [before, after].into_iter().zip(found).filter(|it| it.1.is_err()) {
+                assert!(self.did_a_right_clock_lag(at).await, "no acceptor lagged: {refusal:?}");
+                assert_fails(refusal, Invalid, "an acceptor lagged");
+            }
         }
+    }
+
+    /// Whether by then only one of `acceptor-2` and `acceptor-3` had some WAL, and the other got it
+    /// too late for the two stamps to count as one.
+    async fn did_a_right_clock_lag(&self, at: At) -> bool {
+        let At::Time(Timestamp(time)) = at else { panic!("{at} is no time") };
+        let Credentials { dialer, lineage, .. } =
+            Credentials::of_controller(&self.cluster, "shop").await;
+        let (timeline, head) = (&lineage.timeline, self.cluster.lsn("shop/main").await);
+        let mut lists = Vec::new();
+        let members = timeline.membership.as_ref().unwrap().everyone();
+        for member in members.filter(|it| it.node.as_str() != "acceptor-1") {
+            let client = log::Client::new(&dialer, member.node);
+            let report = client.stamps(member, lineage.tenant, timeline.id, timeline.start..head);
+            lists.push(report.await.unwrap().stamps);
+        }
+        let arrival = |list: &[Stamp], end: Lsn| match list.iter().find(|it| it.end >= end) {
+            Some(Stamp { arrival: Arrival::At { time, .. }, .. }) => *time,
+            _ => WallTime::MAX,
+        };
+        // WAL that one of them has only copied says nothing of a time after the next that both stamped.
+        let ends = || lists.iter().flatten().map(|it| it.end);
+        let stamps = |end| [arrival(&lists[0], end), arrival(&lists[1], end)];
+        let sure = ends().filter(|end| stamps(*end).iter().all(|it| it.0 <= time)).max();
+        ends().filter(|end| Some(*end) > sure).map(stamps).any(|[one, other]| {
+            one.min(other).0 <= time && one.max(other).since(one.min(other)) > CLOCK_TOLERANCE
+        })
     }
 
     /// Afterwards the stamps of `main` are gone, and only object storage has its dates.

@@ -443,7 +443,8 @@ async fn a_disk_rolled_back_under_load_fails_no_commit_and_loses_none() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_journal_damaged_in_the_middle_is_repaired_from_peers() {
-    let cluster = Cluster::start().await;
+    // So that the damage is in the last segment, where it could pass for a torn end.
+    let cluster = Cluster::builder().with_default_segments().start().await;
     let mut ledger = Ledger::create(&cluster, "shop").await;
     cluster.kill_node("acceptor-3").await;
     ledger.write(&cluster).await;

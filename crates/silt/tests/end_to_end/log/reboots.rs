@@ -12,14 +12,31 @@ pub(super) async fn start_patient() -> Cluster {
     builder.setting("SILT_QUORUM_PATIENCE", "9m").start().await
 }
 
+/// Takes the 10 s for which a session waits for a majority by default, and longer the slower the
+/// machine is: it starts a program and flushes a file a hundred times, which is more than a node's start does.
+async fn outlast_the_default_patience(cluster: &Cluster) {
+    for _ in 0..100 {
+        let work = async {
+            cluster.silt("--version").await;
+            let path = cluster.dir().join("pace");
+            tokio::fs::File::create(path).await.unwrap().sync_all().await.unwrap();
+        };
+        tokio::join!(work, tokio::time::sleep(Duration::from_millis(100)));
+    }
+}
+
 /// Starts the acceptors that make a majority, and commits. In a [patient](start_patient) cluster this
-/// never ends if they wait for a node that is away, or for an operator.
+/// never ends if they wait for a node that is away, or for an operator. Short waits must not add up either.
 pub(super) async fn start_and_commit(cluster: &Cluster, nodes: &[&str], session: &Session) {
     let commit = async {
         futures::future::join_all(nodes.iter().map(|node| cluster.start_node(node))).await;
         session.execute("insert into steps values (1)").await;
     };
-    tokio::time::timeout(PATIENCE, commit).await.expect("a majority is back");
+    tokio::select! {
+        biased;
+        done = tokio::time::timeout(PATIENCE, commit) => done.expect("a majority is back"),
+        () = outlast_the_default_patience(cluster) => panic!("a majority is back too late"),
+    }
 }
 
 #[tokio::test]
@@ -108,10 +125,15 @@ async fn nor_does_a_reboot_during_which_another_acceptor_dies() {
         let log = cluster.log_of("acceptor-1");
         log.contains(r#"does not vote until it hears these peers peers=["acceptor-3"]"#)
     };
+    let goes_on_waiting = async {
+        until("the wait shows", awaits_only_the_dead).await;
+        // A fix might log the same, and then commit after all.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+    };
     tokio::select! {
         biased;
         () = session.execute("insert into steps values (1)") => {}
-        () = until("the wait shows", awaits_only_the_dead) => {
+        () = goes_on_waiting => {
             // Or the cluster's stop would wait for it too.
             cluster.kill_node("compute-1").await;
             panic!("the commit waits")
