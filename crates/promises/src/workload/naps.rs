@@ -62,10 +62,15 @@ impl Client {
             }
             session = connect().await?;
             let after = read(&world, &session).await?;
-            let of_unchanged = if is_forked { self.read_in_fork_of(fork).await.ok() } else { None };
-            let forks = of_changed.zip(of_unchanged).map(Into::into);
-            let nap = Nap { branch: fork.id, was_killed: kill, before, after, forks };
+            // Now, so that no fault during the second fork can excuse what the stop has done.
+            let nap = Nap { branch: fork.id, was_killed: kill, before, after, forks: None };
             world.record(start, Operation::Nap(nap));
+            if let Some(of_changed) = of_changed
+                && let Ok(of_unchanged) = self.read_in_fork_of(fork).await
+            {
+                let forks = Some([of_changed, of_unchanged]);
+                world.record(start, Operation::Nap(Nap { forks, ..nap }));
+            }
         }
         Ok(())
     }
