@@ -50,14 +50,15 @@ copies of the sockets, and waits only if all clients have hung up.
 
 ## Not covered
 
-- A fork of the past goes without the warning in the moment before a controller has heard of the timeline's first change. So does a fork of a crashed
-  branch that the acceptors have forgotten, whose own tables are empty too.
+- A fork by time, or at an LSN that acceptors cannot vouch for, goes without the warning [until a controller has heard](bugs/fork-of-the-past-lacked-its-warning.md)
+  of the timeline's first change. So does a fork of a crashed branch that the acceptors have forgotten, whose own tables are empty too.
 - Functions for superusers that change a page and release their lock at once, such as those of `pg_surgery`. A fork has the page as it was saved.
-- Another session can read an unlogged sequence's new value in the moment between a draw and the drawing session's next reply.
+- Another session can read the value that [an identity column or compiled code](bugs/unlogged-draw-was-logged-late.md) has drawn from an unlogged sequence,
+  before the drawing session's next reply.
 
 ## Cost
 
-A branch with no unlogged relation pays two loads from shared memory for each statement. Otherwise, until the first change, each backend that writes scans `pg_class`
+A branch with no unlogged relation pays two loads from shared memory for each statement, and two look-ups in the catalog cache for each `nextval`. Otherwise, until the first change, each backend that writes scans `pg_class`
 once, and each commit makes two look-ups for each unlogged table and sequence. The first change waits for one more quorum round.
 
 ## A wrong guess

@@ -114,6 +114,7 @@ impl CleanStop<'_> {
         while !list.is_empty() {
             if self.requests.snapshot.logs_unlogged_changes() && list.iter().any(is_unlogged) {
                 self.writer.note_unlogged(Unlogged::Changed);
+                self.wal.unlogged_change.set(()).ok();
                 has_told = true;
             }
             let pages = try_join_all(list.iter().map(|(path, it)| self.page_of(path, it))).await?;

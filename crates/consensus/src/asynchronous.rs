@@ -44,6 +44,11 @@ impl WriterNews {
         self.0 >> Self::LSN_BITS == Unlogged::Changed as u64
     }
 
+    /// Whether the writer has told of any [`Unlogged`] stage.
+    pub fn has_had_unlogged_changes(self) -> bool {
+        self != Self::UNKNOWN && self.0 >> Self::LSN_BITS != 0
+    }
+
     pub(crate) fn note_asynchronous_commit(&mut self, end: Lsn) {
         self.0 = self.0.max(self.0 & !Self::LSN_MASK | end.0.min(Self::LSN_MASK));
     }
@@ -94,6 +99,9 @@ mod tests {
         let mut news = WriterNews::default();
         news.note_asynchronous_commit(Lsn(80));
         assert_eq!(news, WriterNews(80), "Silt 0.3 reads an LSN");
+        assert!(
+            !news.has_had_unlogged_changes() && !WriterNews::UNKNOWN.has_had_unlogged_changes()
+        );
         let steps = [
             (Unlogged::Changed, 40, 80, true),
             (Unlogged::Saved, 96, 96, false),
@@ -105,6 +113,7 @@ mod tests {
             news.note_asynchronous_commit(Lsn(commit));
             assert_eq!(news.asynchronous_commit(), Some(Lsn(furthest)));
             assert!(news >= before && news.has_unlogged_changes() == has_changes);
+            assert!(news.has_had_unlogged_changes());
         }
         news.note_asynchronous_commit(Lsn::MAX);
         assert!(news < WriterNews::UNKNOWN && !WriterNews::UNKNOWN.has_unlogged_changes());

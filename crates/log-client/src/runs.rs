@@ -28,6 +28,12 @@ impl RunPrefix {
         self.report.status.history.term_lsn(end).author
     }
 
+    /// Whether an acceptor remembers that the latest writer has changed an unlogged relation.
+    pub fn has_had_unlogged_changes(&self) -> bool {
+        let mut reports = self.rest_of_quorum.iter().flatten().chain([&self.report]);
+        reports.any(|it| it.status.news.has_had_unlogged_changes())
+    }
+
     /// When the WAL up to such an `end` first reached one of a quorum, by clocks that another had
     /// agreed with. One acceptor alone cannot tell, since it may have lagged.
     pub fn arrival_of(&self, end: Lsn) -> Option<WallTime> {

@@ -133,6 +133,11 @@ impl Compute {
         let termination = &postmaster.termination;
         let wal = Arc::new(Wal::new(&boot, role, postmaster.control.clone(), termination.clone()));
         watch_unlogged(&postmaster.control, &snapshot, &boot);
+        // The last writer's host may have died before it could tell a controller.
+        let is_own_wal = snapshot.position() > spec.lineage.timeline.start;
+        if is_own_wal && snapshot.has_unsaved_unlogged_change() {
+            wal.unlogged_change.set(()).ok();
+        }
         // After its first record, a start that fails is a crash, which voids saved unlogged data.
         if !snapshot.has_unlogged_data() {
             wal.release()?;
@@ -218,7 +223,10 @@ impl Compute {
 
 /// Has the library log the first change to an unlogged relation.
 fn watch_unlogged(control: &ControlBlock, snapshot: &Snapshot, boot: &Boot) {
-    control.has_unlogged_relations.fetch_or(snapshot.has_unlogged_data().into(), SeqCst);
+    // The library would learn of emptied relations only from their files, which is after it looks for locks.
+    let has_relations = snapshot.has_unlogged_data()
+        || boot.logs_unlogged_changes && snapshot.has_had_unlogged_data();
+    control.has_unlogged_relations.fetch_or(has_relations.into(), SeqCst);
     control.has_inherited_prepared.store((!boot.prepared.is_empty()).into(), SeqCst);
     control.awaits_unlogged_change.store(boot.logs_unlogged_changes.into(), SeqCst);
 }

@@ -38,7 +38,7 @@ pub struct Wal {
     pub throttle: Throttle,
     pub commits: WaitCounter,
     pub rounds: Arc<ReadIndexBatcher>,
-    /// Set once Postgres has logged a change to an unlogged relation.
+    /// Set once the timeline's WAL is known to have the record of a change to an unlogged relation.
     pub unlogged_change: tokio::sync::SetOnce<()>,
     validator: Mutex<WalValidator>,
     /// The WAL of the start, until [`Self::release`].

@@ -1,8 +1,8 @@
 //! Names the unlogged tables that arrive empty in a fork.
 //!
 //! Only a page server can tell, and most forks ask none. So a fork of the head asks only if the
-//! acceptors know of a change that is not saved, and a fork of the past only if the timeline's row says
-//! that there has been one.
+//! acceptors know of a change that is not saved, and a fork of the past only if they or the timeline's
+//! row say that there has been one.
 
 use silt_api::UnloggedTable;
 use silt_base::Result;
@@ -11,19 +11,23 @@ use tokio::time::timeout;
 
 use super::Branches;
 use super::unlogged::WARNING_PATIENCE;
-use crate::rows::{Branch, Timeline, TimelineRef};
+use crate::rows::{Branch, Timeline, TimelineRef, Transaction};
+
+/// Records that the timeline's writer has changed an unlogged relation.
+pub(super) async fn note_change(transaction: &Transaction, timeline: TimelineRef) -> Result<()> {
+    let timeline = transaction.get(&Timeline::at(timeline)).await?;
+    if let Some(timeline) = timeline.filter(|it| !it.has_changed_unlogged) {
+        transaction.put(&Timeline { has_changed_unlogged: true, ..timeline });
+    }
+    Ok(())
+}
 
 impl Branches {
     /// Takes a host's word that the timeline's writer has changed an unlogged relation.
     pub async fn note_unlogged_change(&self, timeline: TimelineRef) -> Result<()> {
-        let note = self.rows.transact(|transaction| async move {
-            let timeline = transaction.get(&Timeline::at(timeline)).await?;
-            if let Some(timeline) = timeline.filter(|it| !it.has_changed_unlogged) {
-                transaction.put(&Timeline { has_changed_unlogged: true, ..timeline });
-            }
-            Ok(())
-        });
-        note.await
+        self.rows
+            .transact(|transaction| async move { note_change(&transaction, timeline).await })
+            .await
     }
 
     /// For a branch whose timeline has just been forked, at a point that this request has not seen.

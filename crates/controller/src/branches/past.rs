@@ -5,7 +5,7 @@ use std::time::Duration;
 use silt_api::At;
 use silt_base::{Error, Result, planted};
 
-use super::{BranchPath, Branches};
+use super::{BranchPath, Branches, empty_tables};
 use crate::history::{self, Point};
 use crate::rows::{Branch, Caller, Eras, Row, Timeline, Transaction};
 
@@ -134,6 +134,10 @@ impl Branches {
         at: Option<At>,
     ) -> Result<(Point, Eras)> {
         let (point, eras) = self.fork_point(transaction, caller, branch, timeline, at).await?;
+        // The answer goes by that row, and the writer's host may not have told a controller yet.
+        if point.may_lack_unlogged_rows {
+            empty_tables::note_change(transaction, point.timeline.reference()).await?;
+        }
         let Some(maker) = caller.other_maker(transaction, fork).await? else {
             return Ok((point, eras));
         };

@@ -52,6 +52,8 @@ impl History {
         if point.timeline.id == holder {
             point.author = run.author_of(end);
             point.saved_at = run.arrival_of(end).map(|time| Timestamp(time.0));
+            // The writer's host may not have told a controller yet.
+            point.may_lack_unlogged_rows |= run.has_had_unlogged_changes();
         }
         Ok(point)
     }

@@ -17,6 +17,16 @@ impl Snapshot {
         self.unlogged_epoch.is_some()
     }
 
+    /// Whether a stop has ever saved an unlogged relation, or a change to one has been logged.
+    pub fn has_had_unlogged_data(&self) -> bool {
+        self.stop.is_some()
+    }
+
+    /// Whether an unlogged relation has changed, and no stop or start has followed.
+    pub fn has_unsaved_unlogged_change(&self) -> bool {
+        self.since_stop() == Some(SinceStop::Changed)
+    }
+
     /// Takes this for the head of the timeline that begins at `start`, and its writer for gone. Unless
     /// that writer's last record is the marker of a clean stop, it has crashed.
     pub fn end_writer(&mut self, start: Lsn) {

@@ -5,7 +5,8 @@
 //! |---|---|---|
 //! | rows, or a table's definition | the transaction's lock | it commits or is prepared |
 //! | the set of files, as in `TRUNCATE` or `CREATE INDEX` | a new init fork | the same |
-//! | a sequence, which no rollback undoes | the transaction's lock | a reply leaves, or the transaction ends |
+//! | a sequence, which no rollback undoes | the call of `nextval` or `setval` | that call changes it |
+//! | the same, by an identity column or by compiled code | the transaction's lock | a reply leaves, or the transaction ends |
 //! | frozen rows, with `relfrozenxid` | a vacuum that asks for a file's length | that vacuum reads a page |
 //!
 //! Hint bits, pruning and rows that are rolled back change no answer, so they do not count.
@@ -14,14 +15,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, c_void};
+use std::sync::Once;
 use std::sync::atomic::Ordering::SeqCst;
 
+use super::COMPUTE;
 use crate::compute::Compute;
-use crate::postgres::unlogged::{self, LockMode};
+use crate::postgres::unlogged::{self, LockMode, SEQUENCE_CHANGES};
 use crate::postgres::{self, interrupts};
-
-/// `nextval` and both forms of `setval`, in `pg_proc.dat`.
-const SEQUENCE_CHANGES: [u32; 3] = [1574, 1576, 1765];
 
 /// The OIDs of the unlogged relations in this process's database. Whatever adds or removes one is a
 /// change, so the lists hold for as long as they are needed. An index or a TOAST table changes only
@@ -74,8 +74,24 @@ pub unsafe fn before_write(compute: &Compute) {
 }
 
 pub unsafe fn before_call(compute: &Compute, function: u32) {
+    static WATCHED: Once = Once::new();
     if SEQUENCE_CHANGES.contains(&function) {
+        if compute.control.awaits_unlogged_change.load(SeqCst) != 0 {
+            WATCHED.call_once(|| unsafe { unlogged::watch_draws(before_draw) });
+        }
         unsafe { before_write(compute) };
+    }
+}
+
+/// Other sessions can read the new value at once, while the drawing statement may run for hours.
+unsafe fn before_draw(sequence: u32) {
+    if let Some(compute) = COMPUTE.get()
+        && compute.control.awaits_unlogged_change.load(SeqCst) != 0
+        && unsafe { unlogged::is_unlogged_sequence(sequence) }
+    {
+        // The library may not have come across its files yet.
+        compute.control.has_unlogged_relations.store(1, SeqCst);
+        unsafe { note_change(compute) };
     }
 }
 

@@ -3,8 +3,13 @@
 
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
+use std::sync::OnceLock;
 
+use super::builtins::{self, Body};
 use super::{function, major, variable};
+
+/// `nextval` and both forms of `setval`, in `pg_proc.dat`.
+pub const SEQUENCE_CHANGES: [u32; 3] = [1574, 1576, 1765];
 
 /// Those of `lockdefs.h` that matter here.
 #[derive(Clone, Copy)]
@@ -50,6 +55,47 @@ pub unsafe fn scan_relations(mut found: impl FnMut(u32, u8)) {
     }
 }
 
+/// Has each of [`SEQUENCE_CHANGES`] first call `before` with the OID of its sequence, in this process.
+/// An identity column does not go through those functions, and the JIT compiler calls the originals.
+///
+/// # Safety
+/// `before` is called in a transaction, and may leave by `longjmp`.
+pub unsafe fn watch_draws(before: unsafe fn(u32)) {
+    /// The place of the first argument in `FunctionCallInfoBaseData`.
+    const ARGUMENT_AT: usize = 32;
+    static BEFORE: OnceLock<unsafe fn(u32)> = OnceLock::new();
+    macro_rules! watched {
+        ($original:literal) => {{
+            extern "C" fn body(call: *mut c_void) -> usize {
+                // SAFETY: the original is a strict `PGFunction`, whose first argument is a `regclass`.
+                unsafe {
+                    BEFORE.wait()(call.byte_add(ARGUMENT_AT).cast::<usize>().read() as u32);
+                    call!($original(call => *mut c_void) -> usize)
+                }
+            }
+            body as Body
+        }};
+    }
+    BEFORE.get_or_init(|| before);
+    let bodies = [watched!(c"nextval_oid"), watched!(c"setval_oid"), watched!(c"setval3_oid")];
+    for (id, body) in SEQUENCE_CHANGES.into_iter().zip(bodies) {
+        // SAFETY: each ends by calling its original.
+        unsafe { builtins::replace(id, body) };
+    }
+}
+
+/// False if there is no such relation.
+///
+/// # Safety
+/// Only in a transaction that may read the catalogs. Postgres may leave by `longjmp`.
+pub unsafe fn is_unlogged_sequence(relation: u32) -> bool {
+    // SAFETY: as for this function, and these are their types in `lsyscache.h`.
+    unsafe {
+        call!(c"get_rel_relkind"(relation => u32) -> u8) == b'S'
+            && call!(c"get_rel_persistence"(relation => u32) -> u8) == b'u'
+    }
+}
+
 /// This process's database, or zero.
 pub fn database() -> u32 {
     // SAFETY: this is its type in `miscadmin.h`.
@@ -78,7 +124,7 @@ pub fn is_vacuuming() -> bool {
     /// The place of `statusFlags` in `PGPROC`, from 15 to 18.
     const FLAGS_AT: usize = 148;
     const PROC_IN_VACUUM: u8 = 2;
-    static ADDRESS: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
+    static ADDRESS: OnceLock<usize> = OnceLock::new();
     let address = *ADDRESS.get_or_init(|| variable::<*const u8>(c"MyProc") as usize);
     // SAFETY: this is its type in `proc.h`, and only this process changes the flags.
     unsafe {

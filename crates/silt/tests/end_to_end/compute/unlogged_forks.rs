@@ -2,6 +2,7 @@
 //! then has none, unless the fork can stop its parent first.
 
 use silt_api::CreateBranch;
+use silt_base::Lsn;
 use silt_testkit::{Cluster, Session, until};
 
 use super::compute_of;
@@ -39,6 +40,14 @@ async fn seeds_of_fork(cluster: &Cluster, options: &str) -> String {
     let seeds = cluster.connect("shop/fork").await.value(SEEDS).await;
     cluster.silt("branch delete shop/fork --purge").await;
     seeds
+}
+
+/// Whether the answer to a fork of `shop/{from}` says that it lacks unlogged rows.
+async fn is_fork_warned(cluster: &Cluster, from: &str, at: Option<Lsn>) -> bool {
+    let wanted = CreateBranch { at: at.map(Into::into), ..CreateBranch::fork("fork", from) };
+    let fork = cluster.api().await.create_branch("shop", &wanted).await.unwrap();
+    cluster.silt("branch delete shop/fork --purge").await;
+    fork.lost_unlogged_rows
 }
 
 #[tokio::test]
@@ -181,4 +190,70 @@ async fn a_fork_stops_a_changed_parent_that_has_no_session_and_otherwise_names_i
     let beside_silence = api.create_branch("shop", &head()).await;
     cluster.resume_node("compute-1");
     assert_eq!(beside_silence.unwrap().empty_unlogged_tables.len(), 3);
+}
+
+#[tokio::test]
+async fn a_draw_is_logged_while_its_statement_runs_and_also_as_the_first_thing_after_a_crash() {
+    let cluster = Cluster::start().await;
+    seeded(&cluster).await;
+    for draw in ["nextval('tickets')", "setval('tickets', 7)", "setval('tickets', 9, false)"] {
+        let (reader, drawer) = (woken(&cluster).await, cluster.connect("shop/main").await);
+        let before = reader.value("table tickets").await;
+        reader.execute("select pg_advisory_lock(1)").await;
+        let fork_meanwhile = async {
+            until("it has drawn", async || reader.value("table tickets").await != before).await;
+            assert_eq!(seeds_of_fork(&cluster, "").await, NONE, "during {draw}");
+            reader.execute("select pg_advisory_unlock(1)").await;
+        };
+        let statement = format!("select {draw}, pg_advisory_lock(1)");
+        tokio::join!(drawer.execute(&statement), fork_meanwhile);
+    }
+
+    for draw in ["select nextval('tickets')", "begin; insert into numbered (n) values (1)"] {
+        cluster.try_silt("compute stop shop/main --kill").await;
+        let session = cluster.connect("shop/main").await;
+        assert!(!is_fork_warned(&cluster, "main", None).await, "before {draw}");
+        session.execute(draw).await;
+        assert!(is_fork_warned(&cluster, "main", None).await, "after {draw}");
+    }
+}
+
+#[tokio::test]
+async fn a_fork_of_the_past_and_a_reset_are_warned_before_the_host_has_told_of_the_change() {
+    let cluster = Cluster::builder().also_planting("unlogged-changes-are-untold").start().await;
+    let session = cluster.create_tenant("shop").await;
+    cluster.silt("branch create shop/child").await;
+    session.execute(SCHEMA).await;
+    // Acceptors are asked about an LSN only once they have heard that it is saved.
+    let changed = Some(cluster.lsn("shop/main").await);
+    until("a fork there is warned", async || is_fork_warned(&cluster, "main", changed).await).await;
+    assert!(cluster.try_silt("branch reset shop/child").await.stderr.contains("app.public.seeds"));
+}
+
+#[tokio::test]
+async fn a_fork_of_the_past_is_warned_within_a_readers_stop_and_of_a_change_that_died_untold() {
+    let cluster = Cluster::start_embedded().await;
+    seeded(&cluster).await;
+    cluster.silt("compute stop shop/main").await;
+    cluster.silt("branch create shop/reader").await;
+    cluster.silt("branch create shop/writer").await;
+
+    // The read sets hint bits, so the stop saves pages. Its last record is the marker.
+    assert_eq!(cluster.connect("shop/reader").await.value(SEEDS).await, ALL);
+    cluster.silt("compute stop shop/reader").await;
+    let within_stop = Lsn(cluster.lsn("shop/reader").await.0 - 8);
+    cluster.connect("shop/reader").await;
+    let is_warned = async || is_fork_warned(&cluster, "reader", Some(within_stop)).await;
+    until("a fork within the stop is warned", is_warned).await;
+
+    let session = cluster.connect("shop/writer").await;
+    cluster.kill_node("controller-1").await;
+    session.execute("insert into other values (2)").await;
+    let changed = session.value("select pg_current_wal_flush_lsn()").await.parse().unwrap();
+    cluster.kill_node("compute-1").await;
+    cluster.start_node("controller-1").await;
+    cluster.start_node("compute-1").await;
+    cluster.connect("shop/writer").await.execute("insert into orders default values").await;
+    let is_warned = async || is_fork_warned(&cluster, "writer", Some(changed)).await;
+    until("a fork after the change is warned", is_warned).await;
 }
