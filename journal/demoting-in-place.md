@@ -13,8 +13,8 @@ The cause was the same in all. Members inherit a policy or a membership, but nev
 
 ## The rule
 
-A superuser keeps its OID, name, objects and members, and gets `BYPASSRLS`. It joins the other roles only if no ordinary role inherits
-from it, and otherwise gets grants. `image/sql/roles/demote.sql` and `grants.sql` are the whole rule, and all three ways in run them.
+A superuser keeps its OID, name, objects and members, and gets `BYPASSRLS`. It joins the other roles only if no ordinary role is
+its member, and otherwise gets grants. `image/sql/roles/demote.sql` and `grants.sql` are the whole rule, and all three ways in run them.
 
 | Question | Options | Choice |
 |---|---|---|

@@ -145,6 +145,18 @@ async fn an_app_with_bypassrls_keeps_it_and_gains_nothing() {
 }
 
 #[tokio::test]
+async fn a_member_that_does_not_inherit_from_a_superuser_joins_no_role_through_it() {
+    let schema = "create role alice login noinherit in role postgres;
+        create policy of_clerks on notes using (pg_has_role('clerk', 'member'))";
+    let questions = [
+        ("alice", COUNT, "0"),
+        ("alice", "set role postgres; select count(*) from notes", "3"),
+        ("clerk", COUNT, "3"),
+    ];
+    assert_answers(&[NOTES, schema], &questions).await;
+}
+
+#[tokio::test]
 async fn sanitizing_changes_no_roles_rows() {
     let schema = "grant app to web; create table pay as select 7; alter table pay owner to clerk;
         create view every as table notes; create view wages as table pay; grant select on every, wages to public;

@@ -3,8 +3,9 @@
 --
 -- `silt.former_superusers` has OIDs. Each of those roles keeps its name, its objects and its members,
 -- and gets the attributes that come closest to `SUPERUSER`. Members inherit no attribute, but they do
--- inherit memberships. So a former superuser joins the other roles only if no ordinary role inherits
--- from it. `app` joins them too if `silt.is_app_free` is on: then no answer of the source depends on it.
+-- share memberships, which `pg_has_role(..., 'member')` counts even under `NOINHERIT`. So a former superuser
+-- joins the other roles only if no ordinary role is its member. `app` joins them too if
+-- `silt.is_app_free` is on: then no answer of the source depends on it.
 DO $$
 DECLARE
     has_options boolean := current_setting('server_version_num')::int >= 160000;
@@ -26,7 +27,7 @@ BEGIN
         SELECT id FROM unnest(formers) WITH ORDINALITY AS former (id, place)
         WHERE NOT EXISTS (
             SELECT FROM pg_authid
-            WHERE NOT rolsuper AND oid <> ALL (formers || joiners) AND pg_has_role(oid, id, 'usage'))
+            WHERE NOT rolsuper AND oid <> ALL (formers || joiners) AND pg_has_role(oid, id, 'member'))
         ORDER BY place);
     UPDATE pg_authid SET rolinherit = true WHERE oid = ANY (joiners) AND NOT rolinherit;
     FOREACH role IN ARRAY formers LOOP
