@@ -10,7 +10,9 @@
 mod constants;
 
 use std::ffi::CStr;
+use std::hash::{BuildHasher, RandomState};
 use std::os::fd::BorrowedFd;
+use std::sync::LazyLock;
 
 use rustix::fs::{Stat, fstat, stat};
 use rustix::io::{Result, pwrite};
@@ -27,11 +29,25 @@ const COUNTED: [&str; 14] = [
 /// These take the values of settings, which need no quotes and may be secrets.
 const WITH_BARE_VALUES: [&str; 3] = ["ALTER DATABASE", "ALTER ROLE", "ALTER SYSTEM"];
 
+static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+
+/// For the postmaster, so that all its children give a statement the same [`utility_id`].
+pub fn choose_key() {
+    LazyLock::force(&KEY);
+}
+
+/// The `queryid` under which a utility statement is counted, or zero if it is not.
+///
+/// Postgres's own `id` is a public hash that covers the constants, so it would confirm a guess at a password.
+pub fn utility_id(command: &CStr, id: u64) -> u64 {
+    if id != 0 && is_counted(command) { KEY.hash_one(id) } else { 0 }
+}
+
 /// Whether the utility statement with this command tag is to be counted.
 ///
 /// Savepoints, cursors and prepared statements often have a new name each time. Thousands of those
 /// would push a migration out of the extension's table.
-pub fn is_counted(command: &CStr) -> bool {
+fn is_counted(command: &CStr) -> bool {
     let command = command.to_str().unwrap_or_default();
     command.split(' ').next().is_some_and(|it| COUNTED.contains(&it))
         && !WITH_BARE_VALUES.contains(&command)

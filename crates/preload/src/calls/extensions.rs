@@ -18,6 +18,7 @@ use rustix::io::{Errno, Result};
 use crate::extensions::{TRUSTING_LINE, is_trusted};
 use crate::postgres::extensions::{self, CALL_STARTS, Callee, Hooks};
 use crate::postgres::{connection, statements};
+use crate::query_texts;
 use crate::session::Commit;
 
 static NEXT_HOOKS: OnceLock<Hooks> = OnceLock::new();
@@ -26,6 +27,7 @@ static IS_CREATING: AtomicBool = AtomicBool::new(false);
 
 /// For the postmaster, whose children inherit the hooks.
 pub unsafe fn follow() {
+    query_texts::choose_key();
     NEXT_HOOKS
         .get_or_init(|| unsafe { extensions::replace_hooks(on_utility, on_function, on_call) });
 }
@@ -75,9 +77,7 @@ unsafe extern "C" fn on_utility(
     if let Some(compute) = super::COMPUTE.get() {
         unsafe { super::unlogged::before_utility(compute, statement, command) };
     }
-    if !crate::query_texts::is_counted(command) {
-        unsafe { statements::leave_uncounted(statement) };
-    }
+    unsafe { statements::replace_query_id(statement, |id| query_texts::utility_id(command, id)) };
     let is_creating = command == c"CREATE EXTENSION";
     IS_CREATING.store(is_creating, Relaxed);
     super::databases::begin_command(command);

@@ -68,14 +68,17 @@ pub unsafe fn command_tag(statement: *mut c_void) -> &'static CStr {
     }
 }
 
-/// Clears the statement's `queryId`, without which `pg_stat_statements` records nothing.
+/// Replaces the statement's `queryId`, under which `pg_stat_statements` records it unless it is zero.
 ///
 /// # Safety
 /// As for [`command_tag`].
-pub unsafe fn leave_uncounted(statement: *mut c_void) {
+pub unsafe fn replace_query_id(statement: *mut c_void, replace: impl FnOnce(u64) -> u64) {
     const QUERY_ID_AT: usize = 8;
     // SAFETY: that is its place in `PlannedStmt`, in `plannodes.h`. The extension writes it likewise.
-    unsafe { statement.byte_add(QUERY_ID_AT).cast::<u64>().write(0) };
+    unsafe {
+        let id = statement.byte_add(QUERY_ID_AT).cast::<u64>();
+        id.write(replace(id.read()));
+    }
 }
 
 pub fn is_exiting() -> bool {

@@ -20,8 +20,7 @@ fn show(mut rest: &[u8], shown: &mut Vec<u8>, is_statement: bool) {
         let token;
         (token, rest) = rest.split_at(length);
         // A block of PL/pgSQL is the only thing that tells one `DO` from another.
-        let is_block = is_after_do && rest.trim_ascii().is_empty();
-        match dollar_quote(token).filter(|_| is_block) {
+        match dollar_quote(token).filter(|_| is_after_do && rest.trim_ascii().is_empty()) {
             Some(quote) => {
                 let inside = &token[quote.len()..];
                 shown.extend(quote);

@@ -139,6 +139,17 @@ async fn the_texts_of_statements_are_bounded_and_hold_no_password() {
     let count = "select count(*) from pg_stat_statements where";
     assert_eq!(admin.number(&format!("{count} userid = 'app'::regrole")).await, 12);
     assert_eq!(admin.number(&format!("{count} query like '%hunter2%'")).await, 0);
+
+    // Whoever guesses the password and runs the statement elsewhere gets another hash of it.
+    cluster.silt("branch create shop/guess").await;
+    let guesser = Session::connect(&cluster.silt("url shop/guess --admin").await).await;
+    let again = "drop role other; create role other password 'hunter2'";
+    let other_session = Session::connect(&cluster.silt("url shop/main --admin").await).await;
+    tokio::join!(guesser.execute(again), other_session.execute(again));
+    let counted =
+        "select queryid, calls from pg_stat_statements where query like 'create role other%'";
+    let (ours, guessed) = tokio::join!(admin.value(counted), guesser.value(counted));
+    assert_ne!(ours.strip_suffix("|2").unwrap(), guessed.strip_suffix("|1").unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread")]
