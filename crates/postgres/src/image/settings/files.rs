@@ -23,6 +23,8 @@ pub const AUTOMATIC_FILE: &str = "postgresql.auto.conf";
 const DEPTH_MAX: u32 = 10;
 const FILES_MAX: u32 = 1000;
 const FILE_BYTES_MAX: u64 = 1 << 20;
+/// An editor may have added it to a copy, where it would pass for a part of the first name.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Which files may be read. The source names them, and root may be importing it.
 #[derive(Clone, Copy)]
@@ -89,7 +91,9 @@ impl<'a> Files<'a> {
         if depth > DEPTH_MAX || self.count > FILES_MAX {
             return Err(Error::invalid(format_args!("{}: too many includes", path.display())));
         }
-        for (number, line) in (1..).zip(self.contents(path)?.split(|it| *it == b'\n')) {
+        let contents = self.contents(path)?;
+        let text = contents.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&contents);
+        for (number, line) in (1..).zip(text.split(|it| *it == b'\n')) {
             let malformed =
                 |_| Error::invalid(format_args!("{}: line {number} is malformed", path.display()));
             let Some((name, value)) = syntax::assignment(line).map_err(malformed)? else {

@@ -14,6 +14,7 @@ use crate::image::Omission;
 
 /// Postgres leaves it behind when it stops, but a base backup has none.
 const COMMAND_LINE_FILE: &str = "postmaster.opts";
+const DATA_DIRECTORY: &str = "data_directory";
 
 impl ServerSettings {
     /// Those that a start like the last would have. The caller may name the main file.
@@ -54,25 +55,32 @@ fn read_main_file(
     metadata: &Metadata,
     line: &CommandLine,
 ) -> Result<BTreeMap<String, String>> {
-    let (path, mut files) = (main_file(directory, line), Files::new(Reach::OwnersFiles(metadata)));
-    files.read(&path)?;
-    // The directory may come from another machine, and this one have a server of the same name.
-    let is_this = |named: &String| {
-        fs::metadata(named).is_ok_and(|it| (it.dev(), it.ino()) == (metadata.dev(), metadata.ino()))
+    let read = |path: &Path| {
+        let mut files = Files::new(Reach::OwnersFiles(metadata));
+        files.read(path).map(|()| files.values)
     };
-    if !path.starts_with(directory) && !files.values.get("data_directory").is_none_or(is_this) {
+    // `None` if the configuration does not say which directory it is for.
+    let is_for_this = |values: &BTreeMap<String, String>| {
+        let named = line.value(DATA_DIRECTORY).or(values.get(DATA_DIRECTORY).map(|it| &**it))?;
+        let identity = |it: &Metadata| (it.dev(), it.ino());
+        Some(fs::metadata(named).is_ok_and(|it| identity(&it) == identity(metadata)))
+    };
+    let former = Path::new(line.directory.as_deref().unwrap_or_default());
+    let then = line.value("config_file").map_or_else(|| former.join(MAIN_FILE), PathBuf::from);
+    let path = directory.join(&then);
+    let values = read(&path);
+    let verdict = values.as_ref().ok().and_then(is_for_this);
+    // What was inside the directory is looked for there, since that may have been moved. But if the
+    // file points here from elsewhere, the one inside is a copy that the server no longer read.
+    let inside = then.strip_prefix(former).ok().map(|it| directory.join(it));
+    if let Some(inside) = inside.filter(|it| *it != path && it.exists() && verdict != Some(true)) {
+        return read(&inside);
+    }
+    // The directory may come from another machine, and this one have a server of the same name.
+    if verdict == Some(false) && !path.starts_with(directory) {
         return Err(Error::invalid(format_args!("{} is for another directory", path.display())));
     }
-    Ok(files.values)
-}
-
-/// What was inside the directory is looked for there, since that may have been moved.
-fn main_file(directory: &Path, line: &CommandLine) -> PathBuf {
-    let former = Path::new(line.directory.as_deref().unwrap_or_default());
-    let named = line.settings.iter().rev().find(|(name, _)| name == "config_file");
-    let then = named.map_or_else(|| former.join(MAIN_FILE), |(_, path)| path.into());
-    let inside = then.strip_prefix(former).ok().map(|it| directory.join(it));
-    inside.filter(|it| it.exists()).unwrap_or_else(|| directory.join(then))
+    values
 }
 
 #[cfg(test)]
@@ -102,6 +110,7 @@ mod tests {
         write("data/postgresql.auto.conf", "x.c = 'C'\nx.d = '0'");
         assert!(read("data", None).1.unwrap().contains("postgresql.conf: No such file"));
 
+        write("data/postgresql.conf", "x.a = stale");
         for start in [r#""ROOT/etc""#, r#""ROOT/data" "-c" "config_file=ROOT/etc/postgresql.conf""#]
         {
             write("data/postmaster.opts", &format!("postgres \"-D\" {start} \"--x.d=D\"\n"));
@@ -113,7 +122,7 @@ mod tests {
         assert_eq!(read("moved", Some(&named)), ("ABCD".into(), None));
 
         write("moved/postmaster.opts", r#"postgres "-D" "/old" "--config-file=/old/own.conf""#);
-        write("moved/own.conf", "x.a = own");
+        write("moved/own.conf", "\u{feff}x.a = own");
         assert_eq!(read("moved", None), ("ownC0".into(), None));
         write("moved/own.conf", "include 'own.conf'");
         assert!(read("moved", None).1.unwrap().contains("too many includes"));

@@ -94,6 +94,11 @@ impl CommandLine {
         }
         line
     }
+
+    /// The last value that it gives to a setting.
+    pub fn value(&self, name: &str) -> Option<&str> {
+        self.settings.iter().rev().find(|it| it.0 == name).map(|it| &*it.1)
+    }
 }
 
 #[cfg(test)]
