@@ -4,6 +4,7 @@ mod custom;
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use silt_base::Result;
 use silt_postgres::image::{
     ANSWER_SETTINGS, APP_DATABASE, is_essential_setting, omission_of_settings,
@@ -20,6 +21,12 @@ const OF_READER: [&str; 3] = ["user", "database user", "client"];
 const OF_SERVER: [&str; 2] = ["configuration file", "command line"];
 /// Every session of ours gives this one itself, so none can see the server's.
 const CLIENT_ENCODING: &str = "client_encoding";
+/// Readers often have their own search path or styles of output. These two change which rows match.
+const DECIDE_ROWS: [&str; 2] = ["timezone", "default_text_search_config"];
+/// Has a row if the reading role is the application's own. Its settings then made the source's rows
+/// and come along with it, and they cannot be reset without changing production.
+const READER_OWNS_TABLES: &str = "SELECT FROM pg_catalog.pg_class JOIN pg_catalog.pg_roles owner
+    ON owner.oid = relowner WHERE rolname = session_user AND NOT rolsuper AND relkind = 'r' LIMIT 1";
 
 #[derive(Deserialize)]
 struct Setting {
@@ -59,8 +66,12 @@ impl Environment {
         let names = format!("{{{}}}", Vec::from_iter(names).join(","));
         let query = include_str!("sql/effective_settings.sql").replace(":names", &names);
         let mut settings: Vec<Setting> = source.rows(&query).await?;
+        let can_be_reset = source.rows::<IgnoredAny>(READER_OWNS_TABLES).await?.is_empty();
         let hidden = settings.extract_if(.., |it| !it.is_stored && is_of_reader(&it.name));
-        let mut omissions = Vec::from_iter(hidden.map(|it| hidden_by_reader(&it.name)));
+        let mut omissions = Vec::from_iter(hidden.map(|it| Omission {
+            is_essential: can_be_reset && DECIDE_ROWS.contains(&&*it.name),
+            ..hidden_by_reader(&it.name)
+        }));
         let configured = origins.iter().filter(|it| OF_SERVER.contains(&&*it.source));
         let dropped = configured.map(|it| &*it.name).filter(|it| !ANSWER_SETTINGS.contains(it));
         omissions.extend(omission_of_settings(dropped));
@@ -117,9 +128,7 @@ impl Environment {
 
 fn hidden_by_reader(name: &str) -> Omission {
     let why = "the reading role or its URL has a value of its own, which hides it";
-    // Readers often have their own search path or styles of output. These two change which rows match.
-    let is_essential = ["timezone", "default_text_search_config"].contains(&name);
-    Omission { is_essential, ..Omission::new(&format!("the server's {name}"), why) }
+    Omission::new(&format!("the server's {name}"), why)
 }
 
 /// A value that the branch refuses is passed over here, and named by the step that would store it.

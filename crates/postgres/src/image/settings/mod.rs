@@ -9,7 +9,7 @@ mod running;
 mod stopped;
 mod syntax;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use silt_base::Result;
 
@@ -65,6 +65,8 @@ const PREFIXES_OF_COMPUTES: [&str; 2] = ["pg_stat_statements", "silt"];
 pub struct ServerSettings {
     /// By name, in lower case. The last value that Postgres read.
     values: BTreeMap<String, String>,
+    /// Those that a running server's libraries define or hide. Few roles may read which it preloads.
+    of_libraries: BTreeSet<String>,
     /// The part of the configuration that could not be read.
     pub unread: Option<Omission>,
 }
@@ -91,7 +93,8 @@ pub fn is_essential_setting(name: &str) -> bool {
 impl ServerSettings {
     /// A host's defaults are not all Postgres's, so a server that sets none must still be given these.
     fn built_in() -> Self {
-        Self { values: BUILT_IN.map(|(name, it)| (name.into(), it.into())).into(), unread: None }
+        let values = BUILT_IN.map(|(name, it)| (name.into(), it.into())).into();
+        Self { values, ..Self::default() }
     }
 
     /// Every role can read what is stored. Every role could also read a custom setting in the source,
@@ -101,7 +104,8 @@ impl ServerSettings {
         let mut libraries = lists.flat_map(|(_, list)| list.split([',', '/', '.', '"', ' ']));
         let prefix = name.split('.').next();
         let is_its_library = |it: &str| [Some(it), it.strip_prefix("pg_")].contains(&prefix);
-        ANSWER_SETTINGS.contains(&name) || is_custom_setting(name) && !libraries.any(is_its_library)
+        let is_of_library = self.of_libraries.contains(name) || libraries.any(is_its_library);
+        ANSWER_SETTINGS.contains(&name) || is_custom_setting(name) && !is_of_library
     }
 
     /// Stores those that are kept in a copy that has been sanitized, and returns the rest.
@@ -153,7 +157,7 @@ mod tests {
     fn a_custom_setting_is_kept_unless_a_preloaded_library_or_silt_has_it() {
         let libraries = "\"$libdir/anon.so\", pg_cron,plpgsql".into();
         let values = [("shared_preload_libraries".into(), libraries)].into();
-        let settings = ServerSettings { values, unread: None };
+        let settings = ServerSettings { values, ..ServerSettings::default() };
         for name in ["app.region", "plpgsql.variable_conflict", "timezone"] {
             assert!(settings.is_kept(name), "{name}");
         }

@@ -28,6 +28,9 @@ impl ServerSettings {
         let shown = BTreeMap::from_iter(shown.map(|[name, value, _]| (name.to_lowercase(), value)));
         let mut settings = Self::built_in();
         for [name, default, is_configured] in server.rows(DEFAULTS)? {
+            if name.contains('.') {
+                settings.of_libraries.insert(name.clone());
+            }
             if let Some(value) = shown.get(&name)
                 && (is_configured == "t" || ANSWER_SETTINGS.contains(&&*name) && *value != default)
             {
@@ -46,6 +49,10 @@ impl ServerSettings {
             if let Some([value]) =
                 replication.rows_unless_refused(&show)?.and_then(|mut it| it.pop())
             {
+                // A replication connection loads none of `session_preload_libraries`, so they hide nothing.
+                if server.rows_unless_refused::<1>(&show)?.is_none() {
+                    settings.of_libraries.insert(name.clone());
+                }
                 settings.values.insert(name, value);
             }
         }

@@ -4,7 +4,7 @@ use std::fs;
 
 use silt_api::PostgresUrl;
 use silt_postgres::Stock;
-use silt_testkit::{Cluster, Session, run};
+use silt_testkit::{Cluster, Session, run, until};
 use tokio::process::Command;
 
 use super::import_sources::{primary, standby_of};
@@ -95,6 +95,30 @@ async fn the_servers_settings_come_along_from_every_kind_of_source() {
     let past = format!("stopped/main --at {}", cluster.lsn("stopped/main").await);
     let expected = EXPECTED.replace("serializable", "repeatable read");
     assert_eq!(cluster.connect(&past).await.value(ANSWERS).await, expected);
+}
+
+#[tokio::test]
+async fn an_ordinary_role_brings_its_own_zone_and_no_setting_of_a_library() {
+    let (cluster, (source, session)) = tokio::join!(Cluster::start(), primary(1));
+    let roles = "CREATE ROLE backup LOGIN REPLICATION; CREATE ROLE web LOGIN;
+        ALTER ROLE web SET timezone = 'Asia/Dubai'; CREATE SCHEMA AUTHORIZATION web CREATE TABLE orders ()";
+    session.execute(roles).await;
+    // Once the library is loaded, no role can read the one that it does not define.
+    let lines = "session_preload_libraries = auto_explain\nauto_explain.log_timing = off
+        auto_explain.secret = hunter2\napp.region = east";
+    fs::write(source.data().join("postgresql.auto.conf"), lines).unwrap();
+    session.execute("SELECT pg_reload_conf()").await;
+    let region = "SELECT current_setting('app.region', true)";
+    until("the server has read them", async || session.value(region).await == "east").await;
+
+    let [files, copy] = [("files", "backup"), ("copy", "web")]
+        .map(|(name, role)| format!("tenant import {name} --from {}", url(&source, role)));
+    let (_, copied) = tokio::join!(cluster.silt(&files), cluster.try_silt(&copy));
+    assert!(copied.code == Some(0) && copied.stderr.contains("server's timezone"), "{copied:?}");
+    let stored = "SELECT it FROM pg_db_role_setting, unnest(setconfig) it WHERE it ~ '^a|Dubai' ORDER BY it COLLATE \"C\"";
+    assert_eq!(cluster.connect("copy/main").await.rows(stored).await, ["TimeZone=Asia/Dubai"]);
+    let of_files = cluster.connect("files/main").await.rows(stored).await;
+    assert_eq!(of_files, ["TimeZone=Asia/Dubai", "app.region=east"]);
 }
 
 #[tokio::test]
