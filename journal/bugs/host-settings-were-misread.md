@@ -16,3 +16,14 @@ The first trial passed every setting: the wait for a postmaster's handshake also
 **The cost.** A host that has settings starts one short-lived Postgres for each version.
 
 **Tests.** `compute::host_settings`, and those of `postmaster::setting_list`.
+
+## Semicolons in comments
+
+A tester pasted the stock `postgresql.conf`, in which 36 comments have a semicolon. The first fix ended a comment there, so it refused that file, and it applied the second half of
+`#work_mem = 8MB; statement_timeout = 1234`. It also read each octal escape as a character, so `'caf\303\251'` became `cafÃ©`, and it took `shop.color=#fff` for an empty value.
+
+A comment now runs to the end of its line. If `; name =` follows in it, nobody can tell what was meant, so the host refuses it, as it does a comment in place of a value. Octal escapes are bytes.
+
+A client of a version that no host offers was told only to install its package, and so was a user of `silt doctor`. That error now points to the setting too.
+
+**Tests.** `a_comment_that_may_hide_a_setting_or_a_value_is_refused`, further cases beside it, and `it_fails_on_a_remembered_setting_with_which_postgres_does_not_start`.
