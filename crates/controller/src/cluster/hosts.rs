@@ -122,7 +122,8 @@ fn fittest<'a>(roster: &'a Roster, hints: PlacementHints) -> Result<Vec<&'a Know
         if hosts.is_empty() {
             return Err(Error::unavailable(format_args!(
                 "no compute host that is up has PostgreSQL {version}: install the package \
-                 postgresql-{version} on one, and restart it"
+                 postgresql-{version} on one, and restart it; if it is installed, the host's log \
+                 names the --postgres-setting that this version does not take"
             )));
         }
     }

@@ -52,6 +52,14 @@ async fn it_fails_on_a_remembered_setting_with_which_postgres_does_not_start() {
     let cluster = Cluster::builder().setting("SILT_POSTGRES_SETTINGS", since_17).start().await;
     let problem = problem_with_computes(&mut cluster.command("doctor")).await;
     assert!(problem.contains("PostgreSQL 15") && problem.contains("host"), "{problem}");
+    assert!(problem.contains("--postgres-setting"), "{problem}");
+
+    // No cluster starts with this one, but an earlier release may have remembered it.
+    let file = cluster.dir().join("cluster.toml");
+    let remembered = fs::read_to_string(&file).unwrap();
+    fs::write(file, remembered.replace(since_17, "wrok_mem=8MB")).unwrap();
+    let problem = problem_with_computes(&mut cluster.command("doctor")).await;
+    assert!(problem.contains("start Postgres") && problem.contains("wrok_mem"), "{problem}");
 }
 
 /// Debian keeps `share` far from `bin`, and Postgres finds it by their relative place.
