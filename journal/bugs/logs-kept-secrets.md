@@ -35,3 +35,14 @@ The pattern now takes a collation and array bounds in a declaration, and a JSON 
 an initializer with any literal is withheld, and so is every quoted expression of a statement that has a password. The log then loses that error's stack, which the client still gets.
 
 **Tests.** `an_expression_that_may_be_a_password_is_withheld`, and further forms in the tests above.
+
+## An initializer that does not parse, and other broken JSON
+
+A tester found that a stored function's `password text := absent('…')` was logged as `QUERY:`, one message before the context that calls it an initializer.
+The statement also kept `{"password", "…"}`, `{"password" …}` and `{password: …}`, while the pattern for a missing colon cut off `select "id", "password" "alias"`.
+
+Such a query is now withheld as the context is. And in a literal that begins with `{` or `[`, all is withheld after the word `password`, whatever follows it. That includes a path such as `'{user,password}'`.
+
+**Left open.** An error's own message can quote a value, as `invalid input syntax for type integer: "…"` does.
+
+**Tests.** Further forms in the tests above.

@@ -26,8 +26,8 @@ static PASSWORD: LazyLock<Regex> = LazyLock::new(|| {
           \s* (?: :?=\s*(?:[^\s$]|\$\D) | \bdefault\s*(?:e?'|\$\D) )
         | (password"?) \s* :\s*\\?"
         | (password\\*") \s* :\s*[^\s:]
-          # JSON whose colon is missing or mistyped.
-        | [{,] \s* \\*" [^"]* (password\\*") \s* ;? \s* \\*"
+          # JSON that does not parse, so anything may follow the key.
+        | ['$] \s* [{\[] (?: [^'] | '' )*? (password (?: \\*" | \b ))
         | (\b (?:create|alter) \s+ (?:role|user|group) \s+ [^\s;']+ [^;']*? \s pas+w[a-z]*) \b
         | (://[^\s/:]*:) [^\s@]* @"#,
     )
@@ -42,9 +42,8 @@ static JSON_QUOTATION: LazyLock<Regex> = LazyLock::new(|| {
 static EXPRESSION: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"(?s)^(CONTEXT:.*?SQL expression|QUERY:) "));
 /// It does not name the variable of an initializer, so any literal there may be a password.
-static INITIALIZER: LazyLock<Regex> = LazyLock::new(|| {
-    pattern(r"(?s)^(CONTEXT:.*?SQL expression) .*?['$].*local variable initialization")
-});
+static EXPRESSION_WITH_LITERAL: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r"(?s)^(CONTEXT:.*?SQL expression|QUERY:) .*?['$]"));
 static IN_DEADLOCK: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\tProcess \d+:"));
 
 /// A line that begins with a severity, and the lines that continue it.
@@ -67,13 +66,19 @@ pub fn redact(log: &mut ServerLog) -> bool {
         }
     }
     for messages in by_process.values_mut() {
-        let mut is_statement_secret = false;
+        let (mut is_statement_secret, mut is_in_initializer) = (false, false);
         for message in messages.iter_mut().rev() {
             if message[0].text.starts_with("ERROR:") && std::mem::take(&mut is_statement_secret) {
                 has_changed |= withhold_after(&QUOTATION, message) == Some(true);
             }
-            let expression = if is_statement_secret { &EXPRESSION } else { &INITIALIZER };
-            has_changed |= withhold_after(expression, message) == Some(true);
+            // A query is logged just before its context.
+            is_in_initializer = is_in_initializer && message[0].text.starts_with("QUERY:")
+                || is_context_of_initializer(message);
+            if is_statement_secret {
+                has_changed |= withhold_after(&EXPRESSION, message) == Some(true);
+            } else if is_in_initializer {
+                has_changed |= withhold_after(&EXPRESSION_WITH_LITERAL, message) == Some(true);
+            }
             let first_break = message.iter().skip(1).position(|it| it.text.starts_with('\t'));
             let first_line = ..first_break.map_or(message.len(), |it| it + 1);
             has_changed |= withhold_after(&JSON_QUOTATION, &mut message[first_line]) == Some(true);
@@ -90,6 +95,12 @@ pub fn redact(log: &mut ServerLog) -> bool {
     }
     log.lines.retain(|line| !line.text.is_empty());
     has_changed
+}
+
+fn is_context_of_initializer(message: &[&mut ServerLogLine]) -> bool {
+    message[0].text.starts_with("CONTEXT:")
+        && String::from_iter(message.iter().map(|it| &*it.text))
+            .contains("local variable initialization")
 }
 
 /// Empties the rest of `message`, and says whether that has changed it. `None` if nothing matches.
@@ -151,6 +162,10 @@ mod tests {
             "do $$ declare password text[] collate pg_catalog.\"en-US\" not null default '{hunter2}'",
             "select '{\"password\": hunter2}'",
             "select '{\"user\": \"u\", \"db_password\" \"hunter2\"}'::json",
+            r#"select '{"password", "hunter2"}'::json"#,
+            r#"select $$[{"password" hunter2}]$$::json"#,
+            r#"select '{"user": {"name": "O''Brien"} "password" "hunter2"}'::json"#,
+            "select '{password: hunter2}'::json",
             r#"select '"{\"password\": \"hunter2\"}"'"#,
             "alter server s options (pass\nword 'a\nhunter2')",
         ] {
@@ -185,12 +200,18 @@ mod tests {
             format!("{context} during statement block local variable initialization"),
             format!("{context} at RETURN\n{secret}"),
             format!("QUERY:  'hunter2' || absent\n{secret}"),
+            "QUERY:  absent('hunter2')\nCONTEXT:  PL/pgSQL function f() line 2 during statement \
+             block local variable initialization\nSTATEMENT:  select f()"
+                .into(),
         ] {
             let log = redacted(0, &format!("ERROR:  it failed\n{rest}"));
             assert!(!log.contains("hunter2") && log.starts_with("ERROR:  it failed\n"), "{log}");
         }
         let plain = format!("ERROR:  it failed\n{context} at RETURN\nSTATEMENT:  select f()");
         assert_eq!(redacted(0, &plain), plain);
+        let earlier = "ERROR:  it failed\nQUERY:  absent('x')\nERROR:  so did this\nQUERY:  absent\n\
+            CONTEXT:  PL/pgSQL function f() line 2 during statement block local variable initialization";
+        assert_eq!(redacted(0, earlier), earlier);
     }
 
     #[test]
@@ -199,6 +220,8 @@ mod tests {
             STATEMENT:  select password, 'http://h:80/' from users where password = $1\n\
             STATEMENT:  select \"password\"::text, password from users where id = 1\n\
             STATEMENT:  select \"id\", \"password\", \"name\" from users\n\
+            STATEMENT:  select \"id\", \"password\" \"alias\" from users\n\
+            STATEMENT:  select '{a}', '{\"passwords\": 2}', password from users\n\
             STATEMENT:  create table users (password text not null, age int default '1')\n\
             STATEMENT:  select log_in(password := $1, remember := true)\n\
             FATAL:  password authentication failed for user \"r\"";
