@@ -36,6 +36,6 @@ a majority only has to answer, suspect or not: it has no commit that an old disk
 
 **Cost.** None for a timeline that is not deleted.
 
-**Left.** If most of such a timeline's disks were replaced, or its tombstones have expired and it had uploads, it still waits for an operator to rescue or delete its branch.
+**Left.** If most of such a timeline's disks were replaced, or [its tombstones have expired](purged-branch-opened-as-of-its-fork.md), it still waits for an operator to rescue or delete its branch.
 
 **Test.** `log::purged::healing_ends_although_an_old_catalog_has_purged_branches_on_a_lost_disk`.

@@ -20,9 +20,14 @@ const RECLAIM_PATIENCE: Duration = Duration::from_secs(1);
 impl WalSearch {
     /// Whether a lost catalog is known to have reclaimed the timeline: its record was stored, and is gone.
     pub async fn was_reclaimed(&self, timeline: &Timeline) -> bool {
-        let look =
-            || tokio::time::timeout(RECLAIM_PATIENCE, self.first_members(timeline.reference()));
-        timeline.announcement == Some(Announcement::Made) && matches!(look().await, Ok(Ok(None)))
+        let look = tokio::time::timeout(RECLAIM_PATIENCE, self.has_lost_its_record(timeline));
+        matches!(look.await, Ok(Ok(true)))
+    }
+
+    /// Like [`Self::was_reclaimed`], but fails if object storage does not tell.
+    pub(super) async fn has_lost_its_record(&self, timeline: &Timeline) -> Result<bool> {
+        Ok(timeline.announcement == Some(Announcement::Made)
+            && self.first_members(timeline.reference()).await?.is_none())
     }
 
     /// A rescue's heir may be forked before it is woken or uploaded, and an old catalog adopts no

@@ -197,6 +197,10 @@ impl WalSearch {
             _ if is_forgotten && self.was_uploaded(row).await? => {
                 "it has been written, but its acceptors do not know of it"
             }
+            // A reclaim leaves no upload to go by. Without a name it cannot be opened, and may go.
+            _ if is_forgotten && !row.is_ended && self.has_lost_its_record(row).await? => {
+                "it was purged after the catalog's backup, and its acceptors do not know of it"
+            }
             Finding::Found(found) => {
                 // Or the same backup, restored once more, would give out this generation again.
                 self.rollback_guard.confirm_start().await?;

@@ -265,6 +265,22 @@ async fn a_branch_that_only_a_former_member_remembers_does_not_open_empty() {
     shop.api.upload("shop", "fork").await.unwrap();
     shop.cluster.silt("up --detach --acceptors 4").await;
     shop.cluster.silt("node drain acceptor-1").await;
+    restore_a_fork_whose_tombstones_have_expired(&shop, ["acceptor-2", "acceptor-3", "acceptor-4"])
+        .await;
+}
+
+#[tokio::test]
+async fn a_purged_branch_that_had_no_upload_does_not_open_empty_and_can_be_deleted() {
+    let shop = Shop::with_backup().await;
+    shop.write("fork", 2).await;
+    shop.cluster.silt("up --detach --acceptors 4").await;
+    restore_a_fork_whose_tombstones_have_expired(&shop, FIRST).await;
+    shop.api.remove_branch("shop", "fork", true).await.unwrap();
+    shop.cluster.silt("node drain acceptor-1").await;
+}
+
+/// Purges `fork` after a backup, and restores that days later. The fork must then stay shut.
+async fn restore_a_fork_whose_tombstones_have_expired(shop: &Shop, members: [&str; 3]) {
     shop.back_up().await;
     let Credentials { dialer, .. } = Credentials::of_controller(&shop.cluster, "shop").await;
     let controller = control::Client::new(&dialer, CONTROLLER.parse().unwrap());
@@ -279,7 +295,6 @@ async fn a_branch_that_only_a_former_member_remembers_does_not_open_empty() {
         members_are(|it| it.timeline_state == TimelineState::Deleted).await
     })
     .await;
-    let members = ["acceptor-2", "acceptor-3", "acceptor-4"];
     // A tombstone is dated by the first checkpoint after it, and dropped by one a day later.
     let mut days = 0;
     until("its tombstones have expired", async || {
