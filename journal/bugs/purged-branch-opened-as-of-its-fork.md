@@ -8,9 +8,9 @@ the branch took connections and writes, without the commit. The same happened to
 **Cause.** A quorum of acceptors that knows nothing of a timeline also describes one that no writer has reached. The search told the two apart only by uploads, in the catalog or in object storage, and a reclaim deletes the latter.
 
 **Fix.** The catalog records that a timeline's first members were stored, and only a reclaim deletes that object. If it is gone and the acceptors know nothing, the branch's WAL counts as not found,
-as it does for one with uploads. An operator deletes or rescues the branch.
+as it does for one with uploads. An operator deletes the branch.
 
-**Cost.** After a restore, one more read of object storage for each timeline that its acceptors do not know.
+**Cost.** After a restore, one more read of object storage for each timeline that its acceptors do not know. If such a timeline has a seat on a replaced disk, healing ends only once its branch is deleted, and `silt rescue` does not list it.
 
 **Left open.** A backup from before the branch's first writer, or from the moment in which that started, has no such record. That branch opens as of its fork, which is how the backup has it.
 
