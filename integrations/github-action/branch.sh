@@ -4,8 +4,9 @@ set -euo pipefail
 export LC_ALL=C
 
 # Outside a pull request, its number and its branch's name are empty, and all such runs would share one database.
-if [[ -z $BRANCH || $BRANCH == *[-_/] && -z ${GITHUB_HEAD_REF:-} && $BRANCH != "${GITHUB_REF_NAME:-}" ]]; then
-  echo "::error::the input 'branch' is empty or ends in a separator, as if an expression in it has no value in this event; leave it out, or use github.run_id"
+gap='[-_/]$|(^|[-_/])pr[-_/][-_/]'
+if [[ -z $BRANCH || ${BRANCH/"${GITHUB_REF_NAME:-}"/ref} =~ $gap && -z ${GITHUB_HEAD_REF:-} ]]; then
+  echo "::error::the input 'branch' is empty or has nothing after a separator, as if an expression in it has no value in this event; leave it out, or use github.run_id"
   exit 1
 fi
 

@@ -6,7 +6,7 @@
 With `create` a run saw another's migration, and with `reset` it emptied the other's database.
 
 **The fix.** The default is `run-` and the run's id when there is no number. A workflow can make the same mistake in its own `branch`, so the script refuses
-an empty name, and outside a pull request one that ends in `-`, `_` or `/` and is not the Git branch's own name.
+an empty name, and outside a pull request one that ends in `-`, `_` or `/`, or has two of those after `pr`, as `pr--tests` has. The Git branch's own name does not count.
 
 **The cost.** Such a branch lives for `ttl-seconds`, two weeks by default, unless the workflow deletes it.
 

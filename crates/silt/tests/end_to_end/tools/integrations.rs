@@ -65,7 +65,7 @@ async fn the_github_action_creates_resets_and_deletes() {
 
 #[tokio::test]
 async fn the_github_action_refuses_a_name_that_all_runs_outside_pull_requests_would_share() {
-    for branch in ["", "pr-", "preview/"] {
+    for branch in ["", "pr-", "preview/", "pr--tests", "shop_pr__2"] {
         let mut script = Command::new(repository_file("integrations/github-action/branch.sh"));
         script.env_remove("GITHUB_HEAD_REF").envs([("ACTION", "reset"), ("BRANCH", branch)]);
         let outcome = run(&mut script).await;
