@@ -3,7 +3,7 @@ export PATH := $(HOME)/.cargo/bin:$(PATH)
 NEXTEST := cargo nextest run --workspace --locked $(if $(CLUSTERS),--test-threads $$((2 * $(CLUSTERS))))
 CONFORMANCE := binary(/^conformance/)
 VERSIONED := package(silt-postgres) and kind(test) and not binary(replay_fuzz) and not test(/_images_|the_writer_finds/) \
-	or package(silt) and test(/^(compute::(clean_stops|copies|interruptions|library|postgres_state|unlogged_forks)|log::overlapping_flushes|security::superusers|tls::identity)::|unlogged_bloom|in_a_toast_index/)
+	or package(silt) and test(/^(compute::(clean_stops|copies|interruptions|library|postgres_state|unlogged_forks)|log::overlapping_flushes|security::superusers|tls::identity)::|unlogged_bloom|in_a_toast_index|^tools::failed_runs::the_slowest_statements/)
 # These tests fail for an ordinary user, so nextest leaves them out and counts them as skipped.
 UNRUNNABLE := $(if $(filter 0,$(shell id -u)),none(),test(/_needs_root$$/))
 

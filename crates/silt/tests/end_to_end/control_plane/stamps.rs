@@ -13,6 +13,9 @@ use super::times::now;
 use super::{Shop, assert_fails};
 
 const MONTH: f64 = 30.0 * 86_400.0;
+/// Gives the LSN between the new row and its commit.
+const INSERT: &str =
+    "insert into steps select count(*) from steps returning pg_current_wal_insert_lsn()::text";
 
 async fn shop() -> Shop {
     Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await
@@ -30,16 +33,17 @@ impl Shop {
     /// must bear out each refusal.
     async fn assert_times_are_exact(&self, commits: u32, refusals_max: u32) {
         let session = self.connect("main").await;
-        session.execute("insert into steps select count(*) from steps").await;
+        session.execute(INSERT).await;
         let resolve = async |at| self.api.resolve("shop", "main", at).await;
         let (mut answered, mut refused) = (0, 0);
         while answered < commits {
-            let (head, before) = (resolve(None).await.unwrap(), now());
-            session.execute("insert into steps select count(*) from steps").await;
+            // The head would be no border, since Postgres also writes records of its own.
+            let before = now();
+            let inserted: Lsn = session.value(INSERT).await.parse().unwrap();
             let after = now();
             let found = [resolve(Some(before)).await, resolve(Some(after)).await];
-            assert!(!found[0].as_ref().is_ok_and(|it| *it > head), "shows a later commit");
-            assert!(!found[1].as_ref().is_ok_and(|it| *it <= head), "lacks an earlier commit");
+            assert!(!found[0].as_ref().is_ok_and(|it| *it >= inserted), "shows a later commit");
+            assert!(!found[1].as_ref().is_ok_and(|it| *it <= inserted), "lacks an earlier commit");
             match found.iter().find(|it| it.is_err()) {
                 None => answered += 1,
                 Some(refusal) => {
@@ -301,12 +305,11 @@ async fn a_freeze_misdates_no_commit(acceptors_elsewhere: &[u8]) {
     shop.write("main", 0).await;
     let session = shop.connect("main").await;
     for round in 1..=30 {
-        let before = shop.api.resolve("shop", "main", None).await.unwrap();
         let during_the_freeze = At::Time(Timestamp::now() + Duration::from_secs(120 * round - 60));
         leap_to(2 * round);
-        session.execute(&format!("insert into steps values ({round})")).await;
+        let inserted: Lsn = session.value(INSERT).await.parse().unwrap();
         match shop.api.resolve("shop", "main", Some(during_the_freeze)).await {
-            Ok(found) => assert!(found <= before, "shows a later commit"),
+            Ok(found) => assert!(found < inserted, "shows a later commit"),
             refused => assert_fails(refused, Invalid, "a clock was wrong"),
         }
     }
