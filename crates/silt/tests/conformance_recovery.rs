@@ -2,15 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use silt_base::Lsn;
 use silt_log_client::Acceptors;
 use silt_postgres::Fork;
-use silt_postgres::directory::RelationPath;
+use silt_postgres::directory::{RelationPath, lay_wal_over};
 use silt_postgres::page::PAGE_BYTES;
-use silt_postgres::wal::{SEGMENT_BYTES, segment_name};
 use silt_testkit::{Cluster, Credentials, postgres_program, run};
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -135,18 +133,8 @@ fn cut(log: &[u8], length: usize) -> Vec<u8> {
 }
 
 /// Lays `log` over the directory's own from `start` on, and asks for all of it to be replayed.
-fn prepare_recovery(root: &Path, start: Lsn, mut log: &[u8]) {
-    let mut position = start;
-    while !log.is_empty() {
-        let offset = position.0 % SEGMENT_BYTES;
-        let (part, rest) = log.split_at(log.len().min((SEGMENT_BYTES - offset) as usize));
-        let path = root.join("data/pg_wal").join(segment_name(position));
-        let segment =
-            fs::File::options().write(true).create(true).truncate(false).open(path).unwrap();
-        segment.write_all_at(part, offset).unwrap();
-        segment.set_len(SEGMENT_BYTES).unwrap();
-        (position, log) = (position + part.len() as u64, rest);
-    }
+fn prepare_recovery(root: &Path, start: Lsn, log: &[u8]) {
+    lay_wal_over(&root.join("data"), start, log).unwrap();
     fs::write(root.join("data/recovery.signal"), "").unwrap();
 }
 

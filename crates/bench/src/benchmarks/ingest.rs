@@ -5,16 +5,14 @@
 //! that log in `pg_wal`, and is timed by its own report, which leaves out its start and the
 //! checkpoint that ends recovery.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use silt_api::{At, CreateTenant};
 use silt_base::{Context, Error, Lsn, Result, parse_size};
+use silt_postgres::directory::lay_wal_over;
 use silt_postgres::page::PAGE_BYTES;
-use silt_postgres::wal::{SEGMENT_BYTES, segment_name};
 
 use crate::application::pgbench;
 use crate::harness::{
@@ -165,17 +163,7 @@ impl Crash {
         let mut stock = StockPostgres::from_export(options, STOCK_SETTINGS, &self.export)?;
         stock.start().await?;
         stock.server.crash();
-        let (mut position, mut rest) = (self.start, self.log.as_slice());
-        while !rest.is_empty() {
-            let offset = position.0 % SEGMENT_BYTES;
-            let (piece, after) = rest.split_at(rest.len().min((SEGMENT_BYTES - offset) as usize));
-            let path = stock.server.data().join("pg_wal").join(segment_name(position));
-            let segment = File::options().write(true).create(true).truncate(false).open(path)?;
-            segment.set_len(offset)?;
-            segment.write_all_at(piece, offset)?;
-            segment.set_len(SEGMENT_BYTES)?;
-            (position, rest) = (position + piece.len() as u64, after);
-        }
+        lay_wal_over(&stock.server.data(), self.start, &self.log)?;
         stock.server.take_files()?;
         rustix::fs::sync();
         Ok(stock)

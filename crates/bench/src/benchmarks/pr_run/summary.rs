@@ -33,6 +33,8 @@ const HEADLINE: &str = "all but evicted tenants' first runs";
 const RATE_SHARE_MIN: f64 = 0.95;
 /// A primary commits at random times and Postgres counts late, so fewer records show no rate.
 const JUDGED_RECORDS_MIN: f64 = 200_000.0;
+/// Fewer runs only show that the benchmark works, and may share their machine.
+const JUDGED_RUNS_MIN: usize = 100;
 const STOCK_LAG_MAX_MS: f64 = 2000.0;
 /// Each holds the tenants up to its size that the one before does not.
 const SIZES: [(&str, u64); 4] = [
@@ -183,7 +185,7 @@ fn of_noise(report: &mut Report, options: &Options, judged: &[Judged]) {
 /// An overloaded stock Postgres is slow, which makes every excess look smaller.
 fn check_stock_kept_up(report: &mut Report, lags: &Samples) {
     let lag = lags.percentile(90.0);
-    if lag > STOCK_LAG_MAX_MS {
+    if lags.count() >= JUDGED_RUNS_MIN && lag > STOCK_LAG_MAX_MS {
         report.problem(format_args!(
             "stock Postgres began a tenth of its runs {lag:.0} ms late or more, so no excess counts; \
              give it more processors, or add --stock-afterwards"
