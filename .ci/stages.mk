@@ -18,12 +18,14 @@ lint postgres-suites: setup-tests
 flushed: test-programs setup-tests
 	sync --file-system target
 
-# Four chains then run side by side.
-test test-newest conformance promises: flushed
+# Three chains then run side by side.
+test test-newest conformance: flushed
 conformance: postgres-suites
 test-distributed: test-newest
 fuzz: conformance
-rolling-upgrade: promises
+
+# These demand that service returns within two minutes of their faults, which a starved cluster cannot do.
+promises rolling-upgrade: test test-distributed fuzz
 
 # Cargo locks its directory, so the linter has another.
 ARGUMENTS_lint := CARGO_TARGET_DIR=target/lint

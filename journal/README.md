@@ -14,6 +14,7 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 ## The goal, and the whole system
 
 - [The main job](main-job-and-target.md): why one number, the p99 of a pull-request run's excess.
+- [Where the time goes](where-the-time-goes.md): the full fleet's phases beside their limit, and what its machines did meanwhile.
 - [The baseline](baseline.md): the first version that worked, and the burst that broke it.
 - [The main job on 17 machines](many-machines.md): what doubling gains, and the tenant that capped it.
 - [A benchmark in the customer's shape](a-true-benchmark.md): 2,000 tenants, rows of any size that can be checked, and what it leaves out.
