@@ -2,10 +2,10 @@
 
 use reqwest::Method;
 use serde_json::{Value, json};
-use silt_api::{At, CreateBranch, IDEMPOTENCY_KEY, RestoreBranch, UrlQuery};
+use silt_api::{At, CreateBranch, IDEMPOTENCY_KEY, RestoreBranch, Timestamp, UrlQuery};
 use silt_base::ErrorKind::Denied;
 use silt_base::Lsn;
-use silt_testkit::{Session, run, until};
+use silt_testkit::{Cluster, Session, run, until};
 
 use super::{Shop, assert_fails, steps};
 
@@ -154,6 +154,25 @@ async fn a_token_for_one_branch_sees_nothing_else_and_nothing_from_before_it_was
     shop.api.delete_branch("shop", "masked").await.unwrap();
     shop.fork("masked", "main", None).await.unwrap();
     assert_fails(fork("x", "masked", None).await, Denied, "only the branch");
+}
+
+#[tokio::test]
+async fn a_token_forks_its_idle_source_only_at_a_time_since_it_was_made() {
+    let cluster = Cluster::start().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table secrets as select 1").await;
+    let before_masking = Timestamp::now();
+    session.execute("delete from secrets").await;
+    cluster.silt("compute stop shop/main").await;
+    let token = cluster.silt("token create --tenant shop --forks-only --from main").await;
+    let api = cluster.api().await.with_token(Some(&token));
+    let fork_at = async |time| {
+        let at = Some(At::Time(time));
+        api.create_branch("shop", &CreateBranch { at, ..CreateBranch::fork("pr", "main") }).await
+    };
+    assert_eq!(fork_at(before_masking).await.unwrap_err().kind(), Denied);
+    fork_at(Timestamp::now()).await.unwrap();
+    assert_eq!(cluster.connect("shop/pr").await.number("select count(*) from secrets").await, 0);
 }
 
 #[tokio::test]
