@@ -5,6 +5,7 @@
 //! one first makes sure that it is not the last copy.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -44,8 +45,8 @@ pub(crate) struct Resident {
     pub tenant: Arc<Tenant>,
     /// `None` once it should leave as soon as it can.
     last_used: Mutex<Option<Instant>>,
-    /// When what it has ingested was last found to be elsewhere too.
-    found_spare: Mutex<Option<Instant>>,
+    /// The time of the last search that found what it has ingested elsewhere too.
+    found_spare: Mutex<Option<Range<Instant>>>,
     /// When a search for that last began, or else when it was opened.
     last_checked: Mutex<Instant>,
     /// When a full server last looked for that.
@@ -74,14 +75,20 @@ impl Resident {
 
     /// True until [`Self::seek_another_copy`] has found one, unless all is uploaded.
     pub fn may_be_last_copy(&self) -> bool {
+        // A use may have ingested more than an earlier search looked for.
+        let last_used = *self.last_used.lock();
+        let is_current = |search: &Range<Instant>| {
+            search.end.elapsed() <= SPARE_FOR && last_used.is_none_or(|used| used <= search.start)
+        };
         !self.layers.is_uploaded()
-            && self.found_spare.lock().is_none_or(|found| found.elapsed() > SPARE_FOR)
+            && !self.found_spare.lock().as_ref().is_some_and(is_current)
             && !self.is_idle_for(LAST_COPY_KEPT_FOR)
     }
 
     /// Looks for what is ingested on the acceptors, or else has it uploaded. False if neither works.
     pub async fn seek_another_copy(&self) -> bool {
-        *self.last_checked.lock() = Instant::now();
+        let began = Instant::now();
+        *self.last_checked.lock() = began;
         let ingested = self.layers.ingested();
         let found = match self.feed.known_to_acceptors(ingested).await {
             Ok(known) if known >= ingested => Ok(known),
@@ -92,7 +99,7 @@ impl Resident {
             // The owner may have uploaded it.
             return self.layers.refresh().await.is_ok() && self.layers.is_uploaded();
         }
-        *self.found_spare.lock() = Some(Instant::now());
+        *self.found_spare.lock() = Some(began..Instant::now());
         true
     }
 }
