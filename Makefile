@@ -57,7 +57,7 @@ fuzz: test-programs ## Run random SQL, forks and kills in step with stock Postgr
 planted-bugs: test-programs ## Plant known bugs, and see that the check of the promises and the fuzzer notice; takes JOBS=3
 	scripts/planted-bugs.sh
 
-open-bugs: setup-tests ## Run the scripts of the README's known issues, and expect each to fail; takes ONLY=names and JOBS=3
+open-bugs: setup-tests ## Run the scripts of the known issues, and expect each to fail; takes ONLY=names and JOBS=3
 	cargo build --release --locked --package silt --package silt-test-s3
 	SILT_BIN=$(abspath $(or $(CARGO_TARGET_DIR),target))/release/silt scripts/open-bugs/run.py $(if $(JOBS),--jobs $(JOBS)) $(ONLY)
 

@@ -12,4 +12,6 @@ page server that is full, since only that drops a timeline within seconds of its
 
 **The cost.** A full page server may search once more before it drops a timeline.
 
+**What is left.** A use is noted when it begins, so a read that is still ingesting when a search starts is not noticed. To compare the LSN that the search found would close that, but a full server could then never drop a timeline that is being written.
+
 **Test.** The same one, unchanged. It failed in 4 of 12 runs before the fix.
