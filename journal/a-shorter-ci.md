@@ -33,13 +33,19 @@ processor time, and Silt's own code 7% and 14%. So the tests can be packed close
 | 20 tests at once, not 10 | by arithmetic, half the time of `make test` |
 | the longest tests first | by arithmetic, up to two minutes of an idle tail: the simulations and the benchmarks came late in the alphabet |
 | the linter, the packages for tests and Postgres's suites beside the build | their whole time; the build uses few cores while it compiles the controller |
-| three chains of later stages beside `make test` | their whole time, if each is shorter than `make test` |
+| two chains of later stages beside `make test` | their whole time, if each is shorter than `make test` |
 | a small benchmark in the test of an operator's certificate | 24 processor seconds and 0.3 GiB, not 403 and 6.7 |
 
 The durability tests, the test of a damaged journal, the regression suite and the check of the promises keep default segments. `silt-promises` and `silt-fuzz` stay optimized,
 so that their workloads do not change. The small segments are a planted switch, and no option, so a release build has no trace of them.
 
 `make` runs the stages, because a shell starts its background jobs with SIGINT ignored, and tests send that signal.
+
+## What cannot run side by side
+
+The first whole run shared its machine with other work, at a load of 150 to 250. The check of the promises then failed "service returns": all its nodes are in one of the kernel's scheduling groups, while
+each node of a test's cluster has its own, so the check got one or two cores of the eight that it needs. With the same seed at a load of 35 it kept every promise.
+So it and the rolling upgrade run after the other stages, as they did before. That adds their whole time to the run.
 
 ## The release build is not halved
 
