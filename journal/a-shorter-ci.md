@@ -41,6 +41,20 @@ so that their workloads do not change. The small segments are a planted switch, 
 
 `make` runs the stages, because a shell starts its background jobs with SIGINT ignored, and tests send that signal.
 
+## The result: 20.5 minutes, not 15
+
+One run of `1e9e9e24`, from a fresh clone on 32 otherwise idle cores of an Intel Xeon at 2.8 GHz, with the packages installed. It passed, in 1,232 s.
+
+| Step in series | Seconds | Beside it |
+|---|---|---|
+| the build | 314 | the linter, 257 |
+| `make test`: 2,234 tests, 20 at once | 768 | the newest Postgres, 228, and etcd with S3, 69; conformance, 430, and the fuzzer, 93 |
+| the check of the promises | 149 | the rolling upgrade, 148 |
+
+**What is left is processor time.** The load stayed between 44 and 82 during the tests, so more at once would gain nothing. The tests and conformance take about 13,000 processor seconds, which is
+7 minutes of all 32 cores, and the build and the last step add 8 in which many are idle. To reach 15 minutes, the tests must get cheaper, or the controller must compile in parallel
+with the other crates. Neither was tried.
+
 ## What cannot run side by side
 
 The first whole run shared its machine with other work, at a load of 150 to 250. The check of the promises then failed "service returns": all its nodes are in one of the kernel's scheduling groups, while
