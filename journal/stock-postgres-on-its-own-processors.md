@@ -30,3 +30,18 @@ Stock Postgres's own median stayed at 471 ms, and both groups of processors were
 
 `b8c0b997` has the fixes of roles, times and unlogged tables, and the rewritten path of a fork. It was no slower in round 1, and slower in the two disturbed rounds, in which stock Postgres was slower too.
 Its calls to the catalog stayed at 115 a run.
+
+## Again, on a quiet host
+
+The same three rounds with `1e9e9e24`, each turn on a new seed. At most 0.2% of the processors' time was stolen, every primary kept its rate, and no run failed.
+
+| | Release 0.3, old benchmark | Release 0.3, new benchmark | `1e9e9e24`, new benchmark |
+|---|---|---|---|
+| Excess p50, ms | 256, 266, 270 | 272, 275, 287 | 279, 273, 279 |
+| Excess p99, ms | 506, 458, 438 | 555, 431, 450 | 460, 440, 463 |
+| Stock Postgres's SQL, median ms | 468, 472, 483 | 456, 446, 462 | 458, 447, 446 |
+| Fork and connection, median ms | 100, 100, 102 | 105, 101, 107 | 103, 97, 95 |
+| The primary's commit p99, with runs over without | 1.22, 1.20, 1.18 | 1.38, 1.28, 1.31 | 1.37, 1.28, 1.23 |
+
+So the new benchmark is a little stricter. Stock Postgres is 16 ms faster on its own processors, which raises the median excess by about 10 ms. The primary's ratio rises from 1.2 to 1.3, probably because Silt now has 26 processors and not 32.
+The fixes and the rewritten fork changed the excess by less than its range.
