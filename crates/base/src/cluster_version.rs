@@ -34,9 +34,12 @@ impl ClusterVersion {
     /// An import's superuser is `silt_admin`, and a fork keeps the unlogged rows that its parent has not changed.
     pub const FAITHFUL_COPIES: Self = Self(7);
 
+    /// A layer's directory is stored in pages, which are searched without decoding.
+    pub const LARGE_TENANTS: Self = Self(8);
+
     /// The versions at which this program can be a node. The first is that of the release before.
     /// A cluster at an earlier one is raised to that when it starts with no older program in it.
-    pub const SUPPORTED: RangeInclusive<Self> = Self::RECORDED_ENDINGS..=Self::FAITHFUL_COPIES;
+    pub const SUPPORTED: RangeInclusive<Self> = Self::RECORDED_ENDINGS..=Self::LARGE_TENANTS;
 
     /// Fails with `Conflict` unless a program that supports `range` can join a cluster at `self`.
     pub fn check_within(self, range: &RangeInclusive<Self>) -> Result<()> {
