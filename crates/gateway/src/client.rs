@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use bytes::BufMut;
 use silt_base::{Error, Result, waits};
+use silt_login::steps::{Tls, challenge, hang_up, secure, send_during};
 use silt_wire::protocol::compute::ClientInfo;
 use silt_wire::protocol::control::Login;
 use silt_wire::security::{Identity, Stranger, fail_login};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -18,14 +19,11 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use crate::messages::{Message, Opening, SaslStep, Startup, malformed, send, tag};
 use crate::routing::{self, Credential};
 use crate::session::{Attached, take_place};
-use crate::tls::{Client, ClientStream, Negotiation, begins_with_handshake};
-use crate::{Gateway, METRICS, addressing, cancel, scram};
+use crate::tls::Client;
+use crate::{Gateway, METRICS, addressing, cancel};
 
 /// A client has this long to prove its password.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
-const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
-/// Well within the `connect_timeout` of a URL.
-const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(500);
 /// A hold must then prove its password again.
 const HOLD_MAX: Duration = Duration::from_secs(300);
 const LOGGED_NAME_LENGTH_MAX: usize = 300;
@@ -99,40 +97,15 @@ async fn hold(gateway: &Gateway, mut client: Client, who: &Authenticated) {
     }
 }
 
-/// Sends `bytes` one by one while `work` is slow, and the rest once it is done.
-///
-/// Ruby's pg and older releases of psycopg 3 fail for good after a silence of `connect_timeout`, and
-/// libpq accepts no other message at this point. `work` goes on if the client leaves, since its next
-/// attempt needs the same wake.
-///
-/// PgBouncer drops a login once it has a message's header without the body. So with TLS these are
-/// the bytes of one record, of which a client sees nothing until it is whole.
-async fn send_during<T>(
-    client: &mut TcpStream,
-    mut bytes: &[u8],
-    mut work: impl Future<Output = T> + Unpin,
-) -> Result<T> {
-    let mut sent = Ok(());
-    let done = loop {
-        if let Ok(done) = timeout(SIGN_OF_LIFE_INTERVAL, &mut work).await {
-            break done;
-        }
-        if sent.is_ok()
-            && let Some(byte) = bytes.split_off(..1)
-        {
-            sent = send(client, byte).await;
-        }
-    };
-    sent?;
-    send(client, bytes).await.map(|()| done)
-}
-
 /// `None` if the client was refused, or only came to cancel a query.
 async fn log_in(gateway: &Gateway, socket: TcpStream) -> Option<(Client, Authenticated, Startup)> {
     let (peer, deadline) = (socket.peer_addr().ok()?, Instant::now() + LOGIN_TIMEOUT);
     let identity = gateway.tls.current();
     let (mut client, opening) =
-        timeout_at(deadline, secure(identity.as_deref(), socket)).await.ok()?.ok()?;
+        timeout_at(deadline, secure(identity.as_deref(), socket, Tls::Required))
+            .await
+            .ok()?
+            .ok()?;
     let error = match opening {
         Ok(Opening::Startup(mut startup)) => {
             let binding = identity.as_deref().map(Identity::channel_binding);
@@ -163,53 +136,6 @@ async fn refuse(client: Client, error: &Error) {
     hang_up(client, &Message::refusal(error).encode()).await;
 }
 
-/// Without TLS's `close_notify`, a client takes the end for a failure, even of a cancel that worked.
-async fn hang_up(mut client: Client, last_words: &[u8]) {
-    let farewell = async {
-        client.stream.write_all(last_words).await?;
-        client.stream.shutdown().await
-    };
-    let _ = timeout(FAREWELL_TIMEOUT, farewell).await;
-}
-
-/// Answers the client's requests for encryption, and reads the packet that follows them.
-async fn secure(
-    identity: Option<&Identity>,
-    mut socket: TcpStream,
-) -> Result<(Client, Result<Opening>)> {
-    silt_wire::transport::keep_alive(&socket)?;
-    // With `sslnegotiation=direct`, a client of Postgres 17 does not ask first.
-    if let Some(identity) = identity
-        && begins_with_handshake(&socket).await?
-    {
-        let mut client = Client::accept(identity, socket, Negotiation::Direct).await?;
-        let opening = Opening::read(&mut client.stream).await;
-        return Ok((client, opening));
-    }
-    let mut opening = Opening::read(&mut socket).await;
-    if opening == Ok(Opening::Gss) {
-        send(&mut socket, b"N").await?;
-        opening = Opening::read(&mut socket).await;
-    }
-    let mut client = match (&opening, identity) {
-        (Ok(Opening::Tls), Some(identity)) => {
-            send(&mut socket, b"S").await?;
-            Client::accept(identity, socket, Negotiation::Postgres).await?
-        }
-        (Ok(Opening::Tls), None) => {
-            send(&mut socket, b"N").await?;
-            Client::plain(socket)
-        }
-        (Ok(Opening::Startup(_)), Some(_)) => {
-            let refusal = Error::denied("this gateway needs TLS: use sslmode=require or stricter");
-            return Ok((Client::plain(socket), Err(refusal)));
-        }
-        _ => return Ok((Client::plain(socket), opening)),
-    };
-    let opening = Opening::read(&mut client.stream).await;
-    Ok((client, opening))
-}
-
 /// Runs SCRAM, and rewrites `startup` for the backend.
 async fn authenticate(
     gateway: &Gateway,
@@ -236,7 +162,8 @@ async fn authenticate(
         send(client, &fallback.encode()).await?;
     }
     // The password is fetched and salted while the client does its own salting.
-    let challenge = async { (challenge(gateway, binding, client).await, Instant::now()) };
+    let challenge =
+        async { (challenge(gateway.router.salt(), binding, client).await, Instant::now()) };
     // A tenant may have an ordinary role `admin`, which the branch's password opens as it does `app`.
     let as_ordinary = (login.role == Login::ADMIN_ROLE)
         .then(|| Login { role: Login::OWNER_ROLE.into(), ..login.clone() });
@@ -280,32 +207,4 @@ async fn authenticate(
 async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {
     let began = Instant::now();
     (work.await, began.elapsed())
-}
-
-async fn challenge(
-    gateway: &Gateway,
-    binding: Option<&[u8]>,
-    client: &mut ClientStream,
-) -> Result<(scram::Exchange, String)> {
-    let offer = format!("{}\0\0", scram::mechanisms(binding).join("\0"));
-    let choice = ask(client, Message::sasl(SaslStep::Offer, &offer)).await?;
-    // The mechanism's name ends in a zero, and a length precedes the client's first message.
-    let parse = || {
-        let (mechanism, rest) = choice.body.split_at(choice.body.iter().position(|&it| it == 0)?);
-        let first = rest.get(1 + size_of::<u32>()..)?;
-        str::from_utf8(mechanism).ok().zip(str::from_utf8(first).ok())
-    };
-    let (mechanism, first) = parse().ok_or_else(malformed)?;
-    let (salt, nonce) = (gateway.router.salt(), scram::new_nonce());
-    let exchange = scram::Exchange::begin(mechanism, first, binding, salt, &nonce)?;
-    let proof = ask(client, Message::sasl(SaslStep::Challenge, exchange.challenge())).await?;
-    let proof = String::from_utf8_lossy(&proof.body).into_owned();
-    exchange.check_binding(&proof)?;
-    Ok((exchange, proof))
-}
-
-async fn ask(client: &mut ClientStream, question: Message) -> Result<Message> {
-    send(client, &question.encode()).await?;
-    let answer = Message::read(client).await?;
-    if answer.tag == tag::PASSWORD { Ok(answer) } else { Err(malformed()) }
 }
