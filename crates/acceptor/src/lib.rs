@@ -11,7 +11,7 @@
 //! | `store` | timelines' state and log, checkpoints, space; no threads and no sockets |
 //! | `engine` | the threads that drive the store, with group commit |
 //! | `held_records` | the records of new branches, while object storage is down |
-//! | `server` | connections and credentials |
+//! | `server` | connections, the term port and credentials |
 //! | `tasks` | what it does unasked: marks, recovery, reports, offload, catch-up and repair |
 //!
 //! `docs/internals/acceptor.md` explains how they fit together.
@@ -63,7 +63,8 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
     let objects = silt_objects::open_for_cluster(node.object_store()?, node.cluster_id())?;
     let publishing = publish_address(node.clone(), objects);
     tokio::spawn(node.stopping().clone().run_until_cancelled_owned(publishing));
-    let server = Arc::new(Server::new(&node));
+    let server = Arc::new(Server::new(&node)?);
+    server.open_term_port()?;
     let lives = async {
         loop {
             match live(&node, &options, &server).await {

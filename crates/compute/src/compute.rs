@@ -18,6 +18,7 @@ use silt_page_client::Servers;
 use silt_preload_protocol::PAGE_BYTES;
 use silt_wire::Dialer;
 use silt_wire::protocol::compute::ComputeInfo;
+use silt_wire::term_port::Grants;
 use silt_wire::transport::lanes::Lanes;
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
@@ -52,6 +53,7 @@ pub struct HostServices {
     pub servers: Servers,
     /// For acknowledgements, which the runtime would make wait behind other computes' pages.
     pub wal_lanes: Arc<Lanes>,
+    pub grants: Arc<Grants>,
     pub large_records: LargeRecordLimiter,
     pub scratch_disk: Arc<Disk>,
     pub spares: Arc<Spares>,

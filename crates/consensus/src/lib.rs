@@ -17,6 +17,7 @@ pub mod quorum;
 pub mod reconfiguration;
 mod recovery;
 mod rollback;
+pub mod term_port;
 mod uptime;
 pub mod witness;
 

@@ -162,6 +162,12 @@ impl Status {
     }
 }
 
+impl AsRef<RecoveryStatus> for Status {
+    fn as_ref(&self) -> &RecoveryStatus {
+        &self.recovery_status
+    }
+}
+
 /// A timeline only ever moves down this list.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use silt_base::{Lsn, Member, Membership, Term, planted};
 
-use crate::{LastLogPosition, Status, TermHistory, TimelineState, Trust};
+use crate::{LastLogPosition, RecoveryStatus, Status, TermHistory, TimelineState, Trust};
 
 pub type Statuses = BTreeMap<Member, Status>;
 
@@ -38,13 +38,13 @@ fn majority_value<V: Ord + Copy>(members: &[Member], value: impl Fn(&Member) -> 
 
 /// How far `member`'s status can be relied on. One from before a start that another status knows of
 /// may show what the disk has lost since, and one with too little uptime may lack what it had.
-pub fn trust(statuses: &Statuses, member: &Member) -> Trust {
-    let Some(Status { recovery_status, .. }) = statuses.get(member) else {
+pub fn trust(statuses: &BTreeMap<Member, impl AsRef<RecoveryStatus>>, member: &Member) -> Trust {
+    let Some(recovery_status) = statuses.get(member).map(AsRef::as_ref) else {
         return Trust::Recovering;
     };
-    let mut known = statuses.values().flat_map(|other| &other.recovery_status.epochs);
+    let mut known = statuses.values().flat_map(|other| &other.as_ref().epochs);
     let is_outdated = known.any(|(peer, epoch)| peer == member && *epoch > recovery_status.epoch);
-    let has_gone_back = statuses.values().any(|Status { recovery_status: witness, .. }| {
+    let has_gone_back = statuses.values().map(AsRef::as_ref).any(|witness| {
         witness.uptimes.iter().any(|it| it.member == *member && it.voids(witness, recovery_status))
     });
     let is_void = has_gone_back
@@ -55,10 +55,13 @@ pub fn trust(statuses: &Statuses, member: &Member) -> Trust {
 
 /// Whether `member` answered before the start of a peer that is behind. Both disks may then be old,
 /// one after the other, although they never were a majority at one time.
-fn predates_a_peer(statuses: &Statuses, member: &Member) -> bool {
-    let recovery_status = &statuses[member].recovery_status;
+fn predates_a_peer(
+    statuses: &BTreeMap<Member, impl AsRef<RecoveryStatus>>,
+    member: &Member,
+) -> bool {
+    let recovery_status = statuses[member].as_ref();
     let knows = |peer, epoch| recovery_status.epochs.iter().any(|it| it.0 == peer && it.1 >= epoch);
-    statuses.iter().any(|(&peer, Status { recovery_status: theirs, .. })| {
+    statuses.iter().map(|(&peer, status)| (peer, status.as_ref())).any(|(peer, theirs)| {
         // An old disk may have an old membership or none, so all who were asked count.
         peer != *member && theirs.trust == Trust::Behind && !knows(peer, theirs.epoch)
     })
@@ -70,7 +73,7 @@ fn predates_a_peer(statuses: &Statuses, member: &Member) -> bool {
 /// minority, so a majority of all is current even if nobody knows which.
 pub(crate) fn quorum_value<V: Ord + Copy>(
     membership: &Membership,
-    statuses: &Statuses,
+    statuses: &BTreeMap<Member, impl AsRef<RecoveryStatus>>,
     value: impl Fn(&Member) -> Option<V>,
 ) -> Option<V> {
     let value_if =

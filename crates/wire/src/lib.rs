@@ -3,6 +3,7 @@
 //! - [`transport`] carries bytes, ordered messages and calls over TCP or TLS.
 //! - [`security`] says who is at the other end.
 //! - [`protocol`] lists what each role can be asked.
+//! - [`term_port`] carries the datagrams that confirm a compute's term.
 //! - [`health`] finds out whether this node can do its work.
 //! - [`http`] serves users and monitoring systems.
 //! - [`Node`] ties them together for one process: its port, its peers and its heartbeat.
@@ -19,6 +20,7 @@ mod processors;
 pub mod protocol;
 pub mod release;
 pub mod security;
+pub mod term_port;
 pub mod transport;
 
 pub use controllers::Controllers;

@@ -76,6 +76,7 @@ pub struct Node(Arc<Inner>);
 struct Inner {
     options: NodeOptions,
     address: String,
+    bound_address: SocketAddr,
     /// Tells this run of the process from earlier ones.
     boot: BootId,
     greeter: Greeter,
@@ -100,6 +101,7 @@ impl Node {
         let tls = (!options.plaintext).then(|| secrets.identity()).transpose()?;
         let node = Self(Arc::new(Inner {
             address: advertised(listener.local_addr()?, &options)?,
+            bound_address: listener.local_addr()?,
             boot: BootId::generate(),
             greeter: Greeter {
                 name: options.name,
@@ -154,6 +156,11 @@ impl Node {
     /// The `host:port` at which other nodes reach this one.
     pub fn address(&self) -> &str {
         &self.0.address
+    }
+
+    /// Where its port is bound on this machine.
+    pub fn bound_address(&self) -> SocketAddr {
+        self.0.bound_address
     }
 
     pub fn secrets(&self) -> &Secrets {

@@ -5,6 +5,7 @@ mod channel;
 mod claims;
 mod limits;
 mod polls;
+mod term_port;
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
@@ -18,6 +19,7 @@ use silt_consensus::{
     Action, BATCH_BYTES, DiskWatermark, Epoch, Outcome, RUN_BYTES_MAX, Reply, TimelineState, Uptime,
 };
 use silt_wire::protocol::log::{self, Envelope, Excerpt, Greeting, HeldRecord, Testimonies};
+use silt_wire::term_port::Grant;
 use silt_wire::transport::lanes::Lanes;
 use silt_wire::{Incoming, Node, Principal, Role};
 use tokio::runtime::Handle;
@@ -26,6 +28,7 @@ use tokio::time::{timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 
 use self::limits::{Budget, Connections, weight};
+use self::term_port::TermPort;
 use crate::background::BackgroundTasks;
 use crate::engine::{Engine, Submitted, blocking};
 use crate::held_records::HeldRecords;
@@ -56,6 +59,7 @@ pub struct Server {
     /// For writers' connections, whose threads also write their small commits.
     lanes: Lanes,
     poll_lanes: Lanes,
+    term_port: TermPort,
     /// Each of these may hold the disk open.
     tasks: TaskTracker,
 }
@@ -70,10 +74,11 @@ struct Calls {
 }
 
 impl Server {
-    pub fn new(node: &Node) -> Self {
+    pub fn new(node: &Node) -> Result<Self> {
         let (witness, trusted, confirmed, connections, tasks) = Default::default();
         let (node, budget) = (node.clone(), Budget::of(BULK_BYTES_MAX));
-        Self {
+        Ok(Self {
+            term_port: TermPort::bind(&node)?,
             records: HeldRecords::in_directory_of(&node).into(),
             node,
             witness,
@@ -86,7 +91,7 @@ impl Server {
             lanes: Lanes::shared(),
             poll_lanes: Lanes::shared(),
             tasks,
-        }
+        })
     }
 
     /// The first of three steps of trust: peers may compare marks with the disk.
@@ -314,6 +319,11 @@ impl log::Service for Calls {
     async fn read_record(&self, caller: &Principal, record: HeldRecord) -> Result<Bytes> {
         caller.require(&[Role::Controller])?;
         self.server.records().await?.read(record).await
+    }
+
+    async fn term_port(&self, caller: &Principal) -> Result<Grant> {
+        caller.require(&[Role::Compute])?;
+        self.server.term_port.grant()
     }
 
     async fn marks_of(&self, caller: &Principal, member: Member) -> Result<Vec<DiskWatermark>> {

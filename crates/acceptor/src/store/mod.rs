@@ -52,7 +52,7 @@ use silt_base::{
 };
 use silt_consensus::enrolment::DiskPast;
 use silt_consensus::{
-    Acceptor, Backpressure, DiskWatermark, Reply, Request, RequestContext, Status, Step,
+    Acceptor, Action, Backpressure, DiskWatermark, Reply, Request, RequestContext, Status, Step,
     TimelineRecovery, WriterNews,
 };
 use tables::{Resident, Tables};
@@ -290,6 +290,20 @@ impl Store {
         let step = draft.handle(request, &{ draft.context });
         assert!(step.records.is_empty(), "a poll changes nothing");
         Ok(step.reply.map(|reply| self.stamped(reply, &asked, self.mark())))
+    }
+
+    /// What a poll would show, unless that might read the disk. A timeline with a writer is in memory.
+    pub fn status_in_memory(
+        &self,
+        id: LogId,
+        asked: &Arc<Membership>,
+        now: Instant,
+    ) -> Result<Option<Status>> {
+        if !self.tables.lock().is_resident(id) {
+            return Ok(None);
+        }
+        let request = Request::lone(self.me, Lsn::ZERO, asked.clone(), Action::Poll);
+        Ok(self.poll(id, request, now)?.map(|reply| reply.status))
     }
 
     /// Completes a reply that is about to leave.

@@ -108,6 +108,10 @@ impl Tables {
         self.usage.values().map(|usage| usage.uncommitted).sum()
     }
 
+    pub fn is_resident(&self, id: LogId) -> bool {
+        self.open_timelines.contains_key(&id)
+    }
+
     /// A timeline, brought into memory if need be.
     pub fn resident(&mut self, id: LogId, now: Instant) -> Result<&mut Resident> {
         let resident = match self.open_timelines.entry(id) {

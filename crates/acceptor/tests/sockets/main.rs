@@ -13,3 +13,4 @@ mod polls;
 mod reconnections;
 mod recovery;
 mod space;
+mod term_port;

@@ -25,7 +25,7 @@ use crate::requests::Requests;
 use crate::session::Sessions;
 use crate::storage::{self, Storage};
 use crate::termination::Termination;
-use crate::wal::{self, Role, Wal};
+use crate::wal::{self, Passes, Role, Wal};
 
 /// What a start has done so far, which its host must know even if the start fails.
 #[derive(Default)]
@@ -131,7 +131,9 @@ impl Compute {
     ) -> Result<Self> {
         let (postmaster, tenant) = (Arc::new(postmaster), spec.lineage.tenant);
         let termination = &postmaster.termination;
-        let wal = Arc::new(Wal::new(&boot, role, postmaster.control.clone(), termination.clone()));
+        let (grants, lineage) = (host.grants.clone(), spec.lineage.clone());
+        let (passes, control) = (Passes { grants, compute: spec.id, lineage }, &postmaster.control);
+        let wal = Arc::new(Wal::new(&boot, role, passes, control.clone(), termination.clone()));
         watch_unlogged(&postmaster.control, &snapshot, &boot);
         // The last writer's host may have died before it could tell a controller.
         let is_own_wal = snapshot.position() > spec.lineage.timeline.start;

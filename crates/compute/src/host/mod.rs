@@ -24,6 +24,7 @@ use silt_base::{Error, ErrorKind, Result, waits};
 use silt_page_cache::PageCaches;
 use silt_page_client::Servers;
 use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec};
+use silt_wire::term_port::Grants;
 use silt_wire::transport::lanes::Lanes;
 use silt_wire::transport::{Tagged, read_message, write_message};
 use silt_wire::{Incoming, Node, Role};
@@ -84,6 +85,9 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
         Statistics::open(node.dir().join(STATISTICS_DIRECTORY), options.statistics_disk)?;
     let ample = Bounds { limit: options.scratch_limit, target: options.scratch_target };
     let dialer = node.dialer().clone();
+    let grants = Arc::<Grants>::default();
+    let keeping = grants.clone().keep_fresh(dialer.clone());
+    tokio::spawn(node.stopping().clone().run_until_cancelled_owned(keeping));
     let host = Arc::new(Host {
         node: node.clone(),
         admission: Admission::new(options.computes_max),
@@ -99,6 +103,7 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
             servers: Servers::new(dialer.clone()).with_health(node.health().clone()),
             dialer,
             wal_lanes: Arc::new(Lanes::shared()),
+            grants,
             spares,
             large_records: Default::default(),
             statistics: Arc::new(statistics),

@@ -2,6 +2,7 @@
 
 mod asynchronous;
 mod large_records;
+mod pass;
 mod read_index;
 mod receiver;
 mod role;
@@ -22,6 +23,7 @@ use silt_postgres::wal::{Boundary, RecordBatch, WalValidator};
 use silt_preload_protocol::ControlBlock;
 
 pub use self::large_records::LargeRecordLimiter;
+pub use self::pass::Passes;
 use self::read_index::ReadIndexBatcher;
 pub use self::receiver::receive;
 pub use self::role::{Role, until_room};
@@ -40,6 +42,7 @@ pub struct Wal {
     pub rounds: Arc<ReadIndexBatcher>,
     /// Set once the timeline's WAL is known to have the record of a change to an unlogged relation.
     pub unlogged_change: tokio::sync::SetOnce<()>,
+    passes: Passes,
     validator: Mutex<WalValidator>,
     /// The WAL of the start, until [`Self::release`].
     held: Mutex<Option<BytesMut>>,
@@ -55,6 +58,7 @@ impl Wal {
     pub fn new(
         boot: &Boot,
         role: Role,
+        passes: Passes,
         control: Arc<ControlBlock>,
         termination: Termination,
     ) -> Self {
@@ -71,6 +75,7 @@ impl Wal {
         control.answers_freely.store(is_exempt.into(), Release);
         Self {
             role,
+            passes,
             throttle: Throttle::default(),
             commits: WaitCounter::default(),
             unlogged_change: Default::default(),

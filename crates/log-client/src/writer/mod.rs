@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use silt_base::waits::{self, On};
 use silt_base::{Error, Lsn, Result, Term, planted};
+use silt_consensus::term_port::Subject;
 use silt_consensus::{Backpressure, Goal};
 use tokio::sync::oneshot;
 
@@ -181,6 +182,13 @@ impl Writer {
 
     pub fn term(&self) -> Term {
         self.shared().state.lock().proposer.term()
+    }
+
+    /// What to ask the term ports about, and the end of the WAL by which to judge their answers.
+    /// Fails if the writer has.
+    pub fn subject(&self) -> Result<(Subject, Lsn)> {
+        let proposer = &self.shared().state.lock().proposer;
+        proposer.failure().cloned().map_or_else(|| Ok((proposer.subject(), proposer.end())), Err)
     }
 
     /// Fails if the writer has. A process that was paused past its patience fails here at once.

@@ -131,6 +131,9 @@ crate::service! {
     /// From a controller: deletes the records that are `released`, and lists others.
     fn held_records(released: Vec<HeldRecord>) -> Vec<HeldRecord>;
 
+    /// From a compute host: a new key for the [term port](crate::term_port).
+    fn term_port() -> crate::term_port::Grant;
+
     /// From a controller.
     fn read_record(record: HeldRecord) -> Bytes;
 }

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use silt_base::scheduling::{RunQueue, Slice};
 use silt_base::{Context, Error, Result, runtimes};
+use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest, split};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
@@ -178,6 +179,14 @@ impl Census {
         self.last = Some((Instant::now(), answer));
         answer
     }
+}
+
+/// Has the caller's runtime watch a descriptor for input alone. Tokio's own sockets also wake their
+/// thread whenever a datagram has left.
+#[allow(unsafe_code)]
+pub fn watch_for_input(descriptor: OwnedFd) -> std::io::Result<AsyncFd<OwnedFd>> {
+    // SAFETY: an `OwnedFd` keeps its one descriptor open, and nothing takes it out of the `AsyncFd`.
+    Ok(unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?)
 }
 
 const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(10);

@@ -24,6 +24,7 @@ use super::Client;
 use super::election::Election;
 use super::peers::{News, Peers};
 use crate::quorum::{self, quorum_value};
+use crate::term_port::Subject;
 use crate::{
     Action, Backpressure, Intent, Outcome, RUN_BYTES_MAX, Reply, Request, RequestId, TermHistory,
     WRITER_SILENCE,
@@ -120,6 +121,11 @@ impl Proposer {
 
     pub fn membership(&self) -> &Arc<Membership> {
         self.peers.membership()
+    }
+
+    /// What to ask the term ports, in order to confirm this writer.
+    pub fn subject(&self) -> Subject {
+        Subject { term: self.term(), membership: self.membership().clone() }
     }
 
     pub fn saved(&self) -> Lsn {

@@ -15,6 +15,7 @@ use silt_base::{ComputeId, Error, ErrorKind};
 
 use super::{compute, control, log, pages};
 use crate::health::peers::Ping;
+use crate::term_port;
 use crate::transport::calls::{Call, CallVisitor};
 use crate::transport::handover::Ticket;
 use crate::transport::{Encoding, Greeting, Sequel, Version, Versions};
@@ -34,6 +35,7 @@ fn trace_nested_enums(tracer: &mut Tracer) {
         crate::health::Check,
         control::ComputeAdvice,
         control::LogAdvice,
+        crate::term_port::Holder,
         pages::Moment,
         silt_base::PostgresVersion,
         silt_consensus::dates::Arrival,
@@ -188,6 +190,9 @@ fn messages_keep_their_layout() {
     compact.add_message::<silt_consensus::Reply>("writer's reply");
     compact.add_message::<ComputeId>("session's compute");
     compact.add_message::<Option<Ticket>>("session's answer");
+    compact.add_message::<(term_port::Scope, term_port::Head)>("term port's question");
+    compact.add_message::<term_port::Answer>("term port's answer");
+    tagged.add_message::<term_port::Pass>("forwarder's pass");
     tagged.add_message::<compute::SessionRequest>("session's request");
     tagged.add_message::<crate::Principal>("compute's token");
 

@@ -101,9 +101,12 @@ impl Secrets {
 
     /// A secret that every node of this role derives alike from `purpose`, and no other role can.
     pub fn derive_for_role(&self, purpose: &[u8]) -> [u8; 32] {
-        let secret = self.first_private_key.as_ref().unwrap_or(&self.private_key);
-        let key = hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes());
-        hmac::sign(&key, purpose).as_ref().try_into().expect("the length of SHA-256")
+        derive_from(self.first_private_key.as_ref().unwrap_or(&self.private_key), purpose)
+    }
+
+    /// Like [`Self::derive_for_role`], but a rotation replaces it.
+    pub fn derive_until_rotation(&self, purpose: &[u8]) -> [u8; 32] {
+        derive_from(&self.private_key, purpose)
     }
 
     /// In PEM. There are two during a rotation.
@@ -132,6 +135,11 @@ impl Secrets {
     pub(crate) fn server_name(role: Role) -> ServerName<'static> {
         ServerName::try_from(format!("{role}.silt")).expect("roles are DNS labels")
     }
+}
+
+fn derive_from(private_key: &str, purpose: &[u8]) -> [u8; 32] {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, private_key.as_bytes());
+    hmac::sign(&key, purpose).as_ref().try_into().expect("the length of SHA-256")
 }
 
 fn seed(encoded: Option<&String>) -> Result<Vec<u8>> {
