@@ -52,9 +52,7 @@ copies of the sockets, and waits only if all clients have hung up.
 
 - A fork by time, or at an LSN that acceptors cannot vouch for, goes without the warning [until a controller has heard](bugs/fork-of-the-past-lacked-its-warning.md)
   of the timeline's first change. So does a fork of a crashed branch that the acceptors have forgotten, whose own tables are empty too.
-- Functions for superusers that change a page and release their lock at once, such as those of `pg_surgery`. A fork has the page as it was saved.
-- Another session can read the value that [an identity column or compiled code](bugs/unlogged-draw-was-logged-late.md) has drawn from an unlogged sequence,
-  before the drawing session's next reply.
+- A third party's function in C that changes a page with no transaction ID. The library knows those of `pg_surgery` by name.
 
 ## Cost
 

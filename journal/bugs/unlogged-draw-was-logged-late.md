@@ -12,8 +12,11 @@ statement, and listed none until it had come across an unlogged file. After a cr
 library from the start that there may be unlogged relations, if the WAL has ever had any.
 
 An identity column calls neither function, and the JIT compiler calls the originals by name, so the check of locks stays for those two. To close their window, each
-reader of a sequence would have to ask the lock manager who else holds its lock. That was rejected: two readers of `pg_sequences` would then void the rows.
+reader of an unlogged sequence asks the lock manager who else holds its lock. That was first rejected, since two readers of `pg_sequences` at one moment then void the rows.
+But that costs a stop of the parent or a warning, where the window gave a wrong value in silence, which the test has now shown for an identity column.
+
+`pg_surgery` changes rows with no transaction ID, so no commit looked at its lock, and a fork had the page of the last clean stop. A call of its functions now counts as a change.
 
 **Cost.** Two look-ups in the catalog cache for each `nextval`, and three `mprotect` calls in each backend that draws, until the compute's first change.
 
-**Test.** `compute/unlogged_forks`, `a_draw_is_logged_while_its_statement_runs_and_also_as_the_first_thing_after_a_crash`.
+**Test.** `compute/unlogged_forks`, `a_draw_is_logged_while_its_statement_runs_and_also_as_the_first_thing_after_a_crash` and `the_first_change_to_any_unlogged_relation_voids_all_saved_rows`.

@@ -39,7 +39,13 @@ pub unsafe fn guard() {
 
 unsafe extern "C" fn on_permitted(range_table: Pointer, second: usize, third: usize) -> bool {
     let (mut accesses, raises) = unsafe { secrets::accesses(range_table, second, third) };
-    let Some(refusal) = accesses.find_map(|access| unsafe { refusal(&access) }) else {
+    let examine = |access: Access| unsafe {
+        if let Some(compute) = super::COMPUTE.get() {
+            super::unlogged::before_access(compute, access.relation);
+        }
+        refusal(&access)
+    };
+    let Some(refusal) = accesses.find_map(examine) else {
         return NEXT_HOOKS.wait().0.is_none_or(|next| unsafe { next(range_table, second, third) });
     };
     if raises {

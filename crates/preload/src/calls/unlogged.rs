@@ -6,7 +6,8 @@
 //! | rows, or a table's definition | the transaction's lock | it commits or is prepared |
 //! | the set of files, as in `TRUNCATE` or `CREATE INDEX` | a new init fork | the same |
 //! | a sequence, which no rollback undoes | the call of `nextval` or `setval` | that call changes it |
-//! | the same, by an identity column or by compiled code | the transaction's lock | a reply leaves, or the transaction ends |
+//! | the same, by an identity column or by compiled code | the transaction's lock | a reply leaves or a transaction ends, here or in a session that has read the sequence |
+//! | rows, by `pg_surgery` | the call of its function | that call |
 //! | frozen rows, with `relfrozenxid` | a vacuum that asks for a file's length | that vacuum reads a page |
 //!
 //! Hint bits, pruning and rows that are rolled back change no answer, so they do not count.
@@ -20,7 +21,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use super::COMPUTE;
 use crate::compute::Compute;
-use crate::postgres::unlogged::{self, LockMode, SEQUENCE_CHANGES};
+use crate::postgres::unlogged::{self, LockMode, SEQUENCE_CHANGES, SEQUENCE_READS};
 use crate::postgres::{self, interrupts};
 
 /// The OIDs of the unlogged relations in this process's database. Whatever adds or removes one is a
@@ -39,6 +40,8 @@ thread_local! {
     /// Whether this transaction has begun anything that can change a relation. One that only reads a
     /// sequence, as `pg_sequences` does, takes the same lock as one that draws from it.
     static MAY_CHANGE: Cell<bool> = const { Cell::new(false) };
+    /// Whether this transaction may have read an unlogged sequence.
+    static READS_SEQUENCE: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Whether there may be an unlogged relation, and no change to one has been logged.
@@ -58,6 +61,22 @@ pub unsafe fn note_change(compute: &Compute) {
 /// For a statement that may write. The lists are read now, while they still have what it may drop.
 pub unsafe fn before_write(compute: &Compute) {
     MAY_CHANGE.set(true);
+    unsafe { list_relations(compute) };
+}
+
+/// For each relation that a statement is permitted to use.
+pub unsafe fn before_access(compute: &Compute, relation: u32) {
+    if is_awaited(compute) && unsafe { unlogged::is_unlogged_sequence(relation) } {
+        unsafe { before_sequence_read(compute) };
+    }
+}
+
+unsafe fn before_sequence_read(compute: &Compute) {
+    READS_SEQUENCE.set(true);
+    unsafe { list_relations(compute) };
+}
+
+unsafe fn list_relations(compute: &Compute) {
     if !is_awaited(compute) || RELATIONS.with_borrow(|it| it.database != 0) {
         return;
     }
@@ -80,6 +99,10 @@ pub unsafe fn before_call(compute: &Compute, function: u32) {
             WATCHED.call_once(|| unsafe { unlogged::watch_draws(before_draw) });
         }
         unsafe { before_write(compute) };
+    } else if SEQUENCE_READS.contains(&function) {
+        unsafe { before_sequence_read(compute) };
+    } else if is_awaited(compute) && unsafe { unlogged::is_surgery(function) } {
+        unsafe { note_change(compute) };
     }
 }
 
@@ -120,8 +143,8 @@ pub unsafe fn before_commit(compute: &Compute, is_prepared: bool) {
 
 /// While it holds off interrupts, Postgres sends only a debugging message, or an error whose abort follows.
 pub unsafe fn before_reply(compute: &Compute) {
-    if has_changed_sequence(compute) && interrupts::is_outside_all_locks() {
-        unsafe { note_change(compute) };
+    if is_awaited(compute) && interrupts::is_outside_all_locks() {
+        unsafe { note_sequence_change(compute) };
     }
 }
 
@@ -131,18 +154,27 @@ pub unsafe fn end_transaction(compute: &Compute, is_aborted: bool) {
         unsafe { note_sequence_change(compute) };
     }
     MAY_CHANGE.set(false);
+    READS_SEQUENCE.set(false);
 }
 
 unsafe fn note_sequence_change(compute: &Compute) {
-    if has_changed_sequence(compute) {
+    let has_drawn = || MAY_CHANGE.get() && holds_any(|it| &it.sequences, &[LockMode::RowExclusive]);
+    if is_awaited(compute) && (has_drawn() || unsafe { may_have_read_a_draw() }) {
         unsafe { note_change(compute) };
     }
 }
 
-fn has_changed_sequence(compute: &Compute) -> bool {
-    MAY_CHANGE.get()
-        && is_awaited(compute)
-        && holds_any(|it| &it.sequences, &[LockMode::RowExclusive])
+/// A transaction that has drawn keeps its lock until it has logged the change. One that only reads
+/// `pg_sequences` at this moment has the same lock, and so counts too.
+unsafe fn may_have_read_a_draw() -> bool {
+    let sequence = |place| RELATIONS.with_borrow(|it| it.sequences.get(place).copied());
+    READS_SEQUENCE.get()
+        && (0..).map_while(sequence).any(|it| {
+            let (database, modes) =
+                (unlogged::database(), [LockMode::AccessShare, LockMode::RowExclusive]);
+            modes.into_iter().any(|mode| unlogged::holds_lock(database, it, mode))
+                && unsafe { unlogged::is_locked_for_change(database, it) }
+        })
 }
 
 fn holds_any(list: fn(&Relations) -> &[u32], modes: &[LockMode]) -> bool {

@@ -1,7 +1,7 @@
 //! Asks Postgres which relations are unlogged and which of them a transaction has locked, and has it
 //! log a change to one.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
@@ -10,6 +10,8 @@ use super::{function, major, variable};
 
 /// `nextval` and both forms of `setval`, in `pg_proc.dat`.
 pub const SEQUENCE_CHANGES: [u32; 3] = [1574, 1576, 1765];
+/// `pg_sequence_last_value`, and from 18 on `pg_get_sequence_data`.
+pub const SEQUENCE_READS: [u32; 2] = [4032, 6427];
 
 /// Those of `lockdefs.h` that matter here.
 #[derive(Clone, Copy)]
@@ -17,6 +19,7 @@ pub enum LockMode {
     AccessShare = 1,
     RowShare = 2,
     RowExclusive = 3,
+    Share = 5,
     AccessExclusive = 8,
 }
 
@@ -102,17 +105,52 @@ pub fn database() -> u32 {
     unsafe { variable::<u32>(c"MyDatabaseId").read() }
 }
 
+/// Whether the function is one of `pg_surgery`'s, which change rows with no transaction.
+///
+/// # Safety
+/// Only in a transaction that may read the catalogs. Postgres may leave by `longjmp`.
+pub unsafe fn is_surgery(id: u32) -> bool {
+    // SAFETY: as for this function, and this is its type in `lsyscache.h`.
+    unsafe {
+        let name = call!(c"get_func_name"(id => u32) -> *const c_char);
+        !name.is_null()
+            && [c"heap_force_kill", c"heap_force_freeze"].contains(&CStr::from_ptr(name))
+    }
+}
+
+/// `LOCKTAG`.
+#[repr(C)]
+struct Tag {
+    object: [u32; 3],
+    unused: u16,
+    kind: u8,
+    method: u8,
+}
+
+impl Tag {
+    fn of(database: u32, relation: u32) -> Self {
+        Self { object: [database, relation, 0], unused: 0, kind: 0, method: 1 }
+    }
+}
+
+/// Whether another process holds a lock under which it may change the relation.
+///
+/// # Safety
+/// Only on a writer, and with no lightweight lock held. Postgres may leave by `longjmp`.
+pub unsafe fn is_locked_for_change(database: u32, relation: u32) -> bool {
+    let (tag, mut count) = (Tag::of(database, relation), 0);
+    // SAFETY: as for this function, and these are their types in `lock.h` and `palloc.h`.
+    unsafe {
+        let holders = call!(c"GetLockConflicts"(&tag => *const Tag, LockMode::Share as c_int => c_int,
+            &mut count => *mut c_int) -> *mut c_void);
+        call!(c"pfree"(holders => *mut c_void) -> ());
+    }
+    count > 0
+}
+
 /// Whether this process holds exactly that lock. It looks only at its own memory.
 pub fn holds_lock(database: u32, relation: u32, mode: LockMode) -> bool {
-    /// `LOCKTAG`.
-    #[repr(C)]
-    struct Tag {
-        object: [u32; 3],
-        unused: u16,
-        kind: u8,
-        method: u8,
-    }
-    let tag = Tag { object: [database, relation, 0], unused: 0, kind: 0, method: 1 };
+    let tag = Tag::of(database, relation);
     // SAFETY: this is its type in `lock.h`. Before 17 it does not look at the last argument.
     unsafe {
         call!(c"LockHeldByMe"(&tag => *const Tag, mode as c_int => c_int, false => bool) -> bool)

@@ -4,7 +4,7 @@ const PLACEHOLDER: u8 = b'?';
 /// A shorter number is more likely a length or a column's place than a secret.
 const HIDDEN_DIGITS_MIN: usize = 4;
 
-/// `text` with `?` for each string and each long number, and spaces at its end to keep its length.
+/// `text` with `?` for each string, long number and custom setting's value, and spaces at its end to keep its length.
 pub fn hide(text: &[u8]) -> Vec<u8> {
     let mut shown = Vec::with_capacity(text.len());
     show(text, &mut shown, true);
@@ -14,11 +14,12 @@ pub fn hide(text: &[u8]) -> Vec<u8> {
 }
 
 fn show(mut rest: &[u8], shown: &mut Vec<u8>, is_statement: bool) {
-    let mut is_after_do = false;
+    let (mut is_after_do, mut assignment) = (false, Assignment::Outside);
     while !rest.is_empty() {
         let (length, is_constant) = next_token(rest);
         let token;
         (token, rest) = rest.split_at(length);
+        let is_constant = assignment.take(token) || is_constant;
         // A block of PL/pgSQL is the only thing that tells one `DO` from another.
         match dollar_quote(token).filter(|_| is_after_do && rest.trim_ascii().is_empty()) {
             Some(quote) => {
@@ -32,6 +33,34 @@ fn show(mut rest: &[u8], shown: &mut Vec<u8>, is_statement: bool) {
         }
         is_after_do = is_statement && token.eq_ignore_ascii_case(b"do")
             || is_after_do && token.trim_ascii().is_empty();
+    }
+}
+
+/// How much has been read of `SET prefix.name TO value`. Such a value needs no quotes.
+#[derive(Clone, Copy, PartialEq)]
+enum Assignment {
+    Outside,
+    InName { is_custom: bool },
+    BeforeValue,
+}
+
+impl Assignment {
+    /// Returns whether `token` is the value.
+    fn take(&mut self, token: &[u8]) -> bool {
+        let is = |word: &[u8]| token.eq_ignore_ascii_case(word);
+        if token.trim_ascii().is_empty() || token.starts_with(b"--") || token.starts_with(b"/*") {
+            return false;
+        }
+        let is_value = *self == Self::BeforeValue;
+        *self = match *self {
+            Self::InName { is_custom: true } if is(b"=") || is(b"to") => Self::BeforeValue,
+            Self::InName { is_custom } if is_of_word(&token[0]) || b".\"".contains(&token[0]) => {
+                Self::InName { is_custom: is_custom || token.contains(&b'.') }
+            }
+            _ if is(b"set") => Self::InName { is_custom: false },
+            _ => Self::Outside,
+        };
+        is_value
     }
 }
 
@@ -119,6 +148,11 @@ mod tests {
                 "DO $$ begin execute ?; f(?); end $$",
             ),
             (r#"do $$ "secret" $$ language plperl"#, "do ? language plperl"),
+            (
+                r#"do $$ begin set local a.b to secret; SET "a.c"="secret"; update t set d = e; end $$"#,
+                r#"do $$ begin set local a.b to ?; SET "a.c"=?; update t set d = e; end $$"#,
+            ),
+            ("alter function f set a . b = /**/ secret", "alter function f set a . b = /**/ ?"),
             ("create function f() as $$secret$$", "create function f() as ?"),
         ] {
             let wanted = if shown.is_empty() { text } else { shown };

@@ -130,6 +130,14 @@ async fn the_first_change_to_any_unlogged_relation_voids_all_saved_rows() {
     session.execute("select").await;
     assert_eq!(seeds_of_fork(&cluster, "").await, NONE, "after a draw that failed");
 
+    let admin = cluster.connect("shop/main --admin").await;
+    admin.execute("create extension pg_surgery; create unlogged table cut as select 1").await;
+    cluster.silt("compute stop shop/main").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    admin.execute("select heap_force_kill('cut', '{\"(0,1)\"}')").await;
+    assert_eq!(seeds_of_fork(&cluster, "").await, NONE, "after surgery");
+
+    let session = woken(&cluster).await;
     session.execute("create database second").await;
     let second = cluster.url("shop/main --admin").await.replace("/app", "/second");
     Session::connect(&second).await.execute("create unlogged table far (n int)").await;
@@ -196,16 +204,25 @@ async fn a_fork_stops_a_changed_parent_that_has_no_session_and_otherwise_names_i
 async fn a_draw_is_logged_while_its_statement_runs_and_also_as_the_first_thing_after_a_crash() {
     let cluster = Cluster::start().await;
     seeded(&cluster).await;
-    for draw in ["nextval('tickets')", "setval('tickets', 7)", "setval('tickets', 9, false)"] {
+    let [tickets, numbers] = ["table tickets", "table numbered_id_seq"];
+    let listed = "select max(last_value) from pg_sequences where sequencename ~ 'numbered'";
+    let identity = "insert into numbered (n) values (1) returning id";
+    for (draw, read) in [
+        ("select nextval('tickets')", tickets),
+        ("select setval('tickets', 7)", tickets),
+        ("select setval('tickets', 9, false)", tickets),
+        (identity, numbers),
+        (identity, listed),
+    ] {
         let (reader, drawer) = (woken(&cluster).await, cluster.connect("shop/main").await);
-        let before = reader.value("table tickets").await;
+        let before = reader.value(read).await;
         reader.execute("select pg_advisory_lock(1)").await;
         let fork_meanwhile = async {
-            until("it has drawn", async || reader.value("table tickets").await != before).await;
+            until("it has drawn", async || reader.value(read).await != before).await;
             assert_eq!(seeds_of_fork(&cluster, "").await, NONE, "during {draw}");
             reader.execute("select pg_advisory_unlock(1)").await;
         };
-        let statement = format!("select {draw}, pg_advisory_lock(1)");
+        let statement = format!("{draw}, pg_advisory_lock(1)");
         tokio::join!(drawer.execute(&statement), fork_meanwhile);
     }
 
