@@ -44,4 +44,6 @@ before `sanitize` gave the name to OID 10. So a branch's password never opens th
 - A superuser's member inherits the grants, so it reads a table that took `SET ROLE` at the source. Its row security is unchanged.
 - A former superuser that only has grants cannot alter other roles' tables, nor write to those that are made later. That is an error, and never another answer.
 - A source's own `app` cannot migrate what it could not in production.
+- `pg_has_role` is true of every role for a superuser, and afterwards only of its memberships. More memberships would reach its members, and a replaced function
+  would not reach JIT-compiled code, so the answer would depend on the plan's cost. This difference stays.
 - An import starts its Postgres once more for each database.

@@ -6,7 +6,7 @@ use postgres_protocol::escape::escape_literal;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use silt_base::{Context, Result};
-use silt_postgres::image::{ANSWER_SETTINGS, APP_ROLE, is_custom_setting};
+use silt_postgres::image::{ANSWER_SETTINGS, APP_ROLE, is_custom_setting, names_read_by};
 
 use super::{Environment, Setting, hidden_by_reader};
 use crate::archive::Entry;
@@ -86,15 +86,6 @@ async fn attempt<T: DeserializeOwned>(source: &Session, query: &str) -> Result<V
     Ok(rows.unwrap_or_default())
 }
 
-/// The constants that `sql` gives to `current_setting`, also from within another constant.
-fn names_read_by(sql: &str) -> Vec<String> {
-    let name = |rest: &str| {
-        let argument = rest.trim_start().strip_prefix('(')?.trim_start().strip_prefix('\'')?;
-        Some(argument.trim_start_matches('\'').split_once('\'')?.0.to_owned())
-    };
-    sql.to_ascii_lowercase().split("current_setting").skip(1).filter_map(name).collect()
-}
-
 impl Plan {
     /// Lets `app` store the source's custom settings. Beyond the [`ANSWER_SETTINGS`], that excludes an
     /// extension's, which may be meant for superusers, and all of a masked copy's.
@@ -129,14 +120,5 @@ impl Plan {
         let admin = target.admin.with("dbname", "postgres");
         let session = admin.connect(&format!("DO {}", escape_literal(&block))).await;
         session.map(drop).context("allowing custom settings as admin")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn a_name_is_found_in_an_expression_and_in_dynamic_sql() {
-        let sql = "CURRENT_SETTING ( 'App.Region'::text, true); 'current_setting(''a.b'')'; current_setting(c)";
-        assert_eq!(super::names_read_by(sql), ["app.region", "a.b"]);
     }
 }

@@ -49,7 +49,7 @@ pub use self::sanitizer::{
     CLOSE_DATABASES, Change, OPEN_DATABASES, Sanitizer, Subject, SuperuserAccess,
 };
 pub use self::settings::{
-    ANSWER_SETTINGS, is_custom_setting, is_essential_setting, omission_of_settings,
+    ANSWER_SETTINGS, is_custom_setting, is_essential_setting, names_read_by, omission_of_settings,
 };
 pub use self::source::{Progress, Source};
 use self::staging::StagingDirectory;

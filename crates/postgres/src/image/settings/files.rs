@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
 use std::io::Read;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::Mode;
 use silt_base::{Context, Error, Result};
@@ -42,11 +42,24 @@ pub struct Files<'a> {
     /// By name, in lower case. After a failure, those that were read until then.
     pub values: BTreeMap<String, String>,
     count: u32,
+    /// Where the data directory was when its server last ran, and where it is.
+    moved: Option<(&'a Path, &'a Path)>,
 }
 
 impl<'a> Files<'a> {
     pub fn new(reach: Reach<'a>) -> Self {
-        Self { reach, values: BTreeMap::new(), count: 0 }
+        Self { reach, values: BTreeMap::new(), count: 0, moved: None }
+    }
+
+    /// Looks under `directory` for what a file names by its absolute path under `former`.
+    pub fn moved(self, former: &'a Path, directory: &'a Path) -> Self {
+        Self { moved: former.is_absolute().then_some((former, directory)), ..self }
+    }
+
+    fn present_place(&self, path: PathBuf) -> PathBuf {
+        let Some((former, directory)) = self.moved else { return path };
+        let inside = path.strip_prefix(former).ok().filter(|_| !path.starts_with(directory));
+        inside.map(|it| directory.join(it)).filter(|it| it.exists()).unwrap_or(path)
     }
 
     pub fn read(&mut self, path: &Path) -> Result<()> {
@@ -99,7 +112,7 @@ impl<'a> Files<'a> {
             let Some((name, value)) = syntax::assignment(line).map_err(malformed)? else {
                 continue;
             };
-            let named = path.with_file_name("").join(&value);
+            let named = self.present_place(path.with_file_name("").join(&value));
             match &*name {
                 "include_if_exists" if !named.exists() => {}
                 "include" | "include_if_exists" => self.include(&named, depth + 1)?,

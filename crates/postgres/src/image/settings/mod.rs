@@ -84,6 +84,15 @@ pub fn is_custom_setting(name: &str) -> bool {
         && name.split_once('.').is_some_and(|(prefix, _)| !PREFIXES_OF_COMPUTES.contains(&prefix))
 }
 
+/// The constants that `sql` gives to `current_setting`, also from within another constant.
+pub fn names_read_by(sql: &str) -> Vec<String> {
+    let name = |rest: &str| {
+        let argument = rest.trim_start().strip_prefix('(')?.trim_start().strip_prefix('\'')?;
+        Some(argument.trim_start_matches('\'').split_once('\'')?.0.to_owned())
+    };
+    sql.to_ascii_lowercase().split("current_setting").skip(1).filter_map(name).collect()
+}
+
 /// Whether an import stops if it cannot keep this one. A machine has few locales, and a custom setting
 /// may be for a library that it lacks.
 pub fn is_essential_setting(name: &str) -> bool {
@@ -151,6 +160,12 @@ mod tests {
     #[test]
     fn each_default_of_a_host_is_overridden() {
         assert_eq!(BUILT_IN.map(|it| it.0), ANSWER_DEFAULTS.map(|it| it.0));
+    }
+
+    #[test]
+    fn a_name_is_found_in_an_expression_and_in_dynamic_sql() {
+        let sql = "CURRENT_SETTING ( 'App.Region'::text, true); 'current_setting(''a.b'')'; current_setting(c)";
+        assert_eq!(names_read_by(sql), ["app.region", "a.b"]);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::path::Path;
 use silt_base::Result;
 
 use super::files::{AUTOMATIC_FILE, Files, MAIN_FILE, Reach};
-use super::{ANSWER_SETTINGS, ServerSettings, is_custom_setting};
+use super::{ANSWER_SETTINGS, ServerSettings, is_custom_setting, names_read_by};
 use crate::image::Omission;
 use crate::image::server::Server;
 
@@ -19,6 +19,8 @@ const DEFAULTS: &str = "SELECT lower(name), coalesce(boot_val, 'Default'),
 /// No view lists a custom setting that no library has defined, except these two of superusers'.
 const NAMES_IN_FILES: &str = "SELECT lower(name) FROM pg_catalog.pg_file_settings";
 const COMMAND_LINE: &str = "SELECT pg_catalog.pg_read_file('postmaster.opts')";
+const DATABASES: &str =
+    "SELECT datname FROM pg_database WHERE datallowconn AND has_database_privilege(oid, 'connect')";
 
 impl ServerSettings {
     /// `backup` is the server's base backup, as it has arrived.
@@ -58,7 +60,7 @@ impl ServerSettings {
         }
         let why = "only a superuser can list those that are set outside the data directory";
         settings.unread =
-            (!are_all).then(|| Omission::new("any custom settings, such as app.x", why));
+            (!are_all).then(|| Omission::new("any custom settings that no definition names", why));
         Ok(settings)
     }
 }
@@ -76,5 +78,16 @@ fn configured_names(server: &Server, backup: &Path) -> Result<(BTreeSet<String>,
     for [line] in server.rows_unless_refused(COMMAND_LINE)?.into_iter().flatten() {
         names.extend(super::syntax::CommandLine::parse(&line).settings.into_iter().map(|it| it.0));
     }
+    if !are_all {
+        names.extend(names_in_definitions(server)?);
+    }
     Ok((names, are_all))
+}
+
+/// Those that functions, policies, views and the like read, in the databases that admit our role.
+fn names_in_definitions(server: &Server) -> Result<Vec<String>> {
+    let databases = server.rows(DATABASES)?.into_iter();
+    let query = include_str!("definitions.sql");
+    let definitions = databases.flat_map(|[it]| server.with("dbname", &it).rows(query)).flatten();
+    Ok(definitions.flat_map(|[it]| names_read_by(&it)).collect())
 }

@@ -55,10 +55,8 @@ fn read_main_file(
     metadata: &Metadata,
     line: &CommandLine,
 ) -> Result<BTreeMap<String, String>> {
-    let read = |path: &Path| {
-        let mut files = Files::new(Reach::OwnersFiles(metadata));
-        files.read(path).map(|()| files.values)
-    };
+    let files = || Files::new(Reach::OwnersFiles(metadata));
+    let read = |mut files: Files, path: &Path| files.read(path).map(|()| files.values);
     // `None` if the configuration does not say which directory it is for.
     let is_for_this = |values: &BTreeMap<String, String>| {
         let named = line.value(DATA_DIRECTORY).or(values.get(DATA_DIRECTORY).map(|it| &**it))?;
@@ -68,13 +66,13 @@ fn read_main_file(
     let former = Path::new(line.directory.as_deref().unwrap_or_default());
     let then = line.value("config_file").map_or_else(|| former.join(MAIN_FILE), PathBuf::from);
     let path = directory.join(&then);
-    let values = read(&path);
+    let values = read(files(), &path);
     let verdict = values.as_ref().ok().and_then(is_for_this);
     // What was inside the directory is looked for there, since that may have been moved. But if the
     // file points here from elsewhere, the one inside is a copy that the server no longer read.
     let inside = then.strip_prefix(former).ok().map(|it| directory.join(it));
     if let Some(inside) = inside.filter(|it| *it != path && it.exists() && verdict != Some(true)) {
-        return read(&inside);
+        return read(files().moved(former, directory), &inside);
     }
     // The directory may come from another machine, and this one have a server of the same name.
     if verdict == Some(false) && !path.starts_with(directory) {
@@ -124,6 +122,9 @@ mod tests {
         write("moved/postmaster.opts", r#"postgres "-D" "/old" "--config-file=/old/own.conf""#);
         write("moved/own.conf", "\u{feff}x.a = own");
         assert_eq!(read("moved", None), ("ownC0".into(), None));
+        write("moved/own.conf", "include_if_exists '/old/more.conf'");
+        write("moved/more.conf", "x.a = more");
+        assert_eq!(read("moved", None), ("moreC0".into(), None));
         write("moved/own.conf", "include 'own.conf'");
         assert!(read("moved", None).1.unwrap().contains("too many includes"));
     }

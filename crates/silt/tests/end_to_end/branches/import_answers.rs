@@ -216,6 +216,16 @@ async fn a_second_superusers_view_has_all_rows_of_a_member_of_app() {
 }
 
 #[tokio::test]
+async fn the_first_superusers_members_keep_the_policies_of_a_second() {
+    let schema = format!(
+        "{GUARDED}; CREATE ROLE dba SUPERUSER ROLE postgres; CREATE ROLE web IN ROLE postgres;
+        CREATE ROLE shop; ALTER TABLE notes OWNER TO shop; ALTER VIEW shown OWNER TO web;
+        CREATE POLICY few ON notes TO dba USING (n = 1)"
+    );
+    assert_answers_of_app("postgres", &schema, &[("TABLE shown", "1")]).await;
+}
+
+#[tokio::test]
 async fn an_app_with_noinherit_inherits_nothing() {
     let schema = format!(
         "{GUARDED}; CREATE ROLE shop; CREATE ROLE app NOINHERIT IN ROLE shop; ALTER TABLE notes OWNER TO shop"

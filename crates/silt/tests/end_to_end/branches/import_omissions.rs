@@ -33,6 +33,7 @@ async fn configured_server() -> Stock {
     for sql in [
         "ALTER SYSTEM SET default_transaction_isolation = serializable",
         "CREATE ROLE reader LOGIN IN ROLE pg_read_all_data",
+        "CREATE ROLE backup LOGIN REPLICATION",
         "ALTER ROLE postgres SET timezone = 'Asia/Dubai'",
         REGION,
         "CREATE DATABASE tokyo",
@@ -67,7 +68,12 @@ async fn the_servers_settings_come_along_from_every_kind_of_source() {
         app
     };
     let (whole, one) = (url(&source, "postgres") + " --database postgres", url(&source, "reader"));
-    let (app, copy) = tokio::join!(import("running", &whole), import("copied", &one));
+    let unlisted = url(&source, "backup") + " --database postgres";
+    let (app, copy, _) = tokio::join!(
+        import("running", &whole),
+        import("copied", &one),
+        import("unlisted", &unlisted)
+    );
     assert_eq!(copy.number("SELECT count(*) FROM pg_parameter_acl").await, 0);
     app.execute("CREATE DATABASE later").await;
     for (database, zone) in [("later", "America/Los_Angeles"), ("tokyo", "Asia/Tokyo")] {
