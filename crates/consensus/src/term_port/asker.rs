@@ -152,6 +152,9 @@ impl Asker {
         self.answered.insert(member, round);
         match agreement {
             Some(mut agreement) => {
+                if planted::is_on("asker-counts-any-disk") {
+                    agreement.recovery_status = Default::default();
+                }
                 agreement.recovery_status.received = now;
                 self.agreements.insert(member, agreement);
                 self.note_proof(now);

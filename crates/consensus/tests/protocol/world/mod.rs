@@ -3,6 +3,7 @@
 //! Nothing here reads a real clock or unseeded randomness, so a seed replays exactly.
 
 mod actor;
+mod forwarders;
 mod oracle;
 mod reconnections;
 mod recovery;
@@ -21,6 +22,7 @@ use silt_base::{Generation, Incarnation, Lsn, Member, Membership};
 use silt_consensus::{Action, Goal, QuorumOperation, Reply, Request, Uptime};
 
 use self::actor::{Actor, PATIENCE};
+use self::forwarders::{Datagram, Forwarder};
 use self::oracle::Oracle;
 pub use self::oracle::is_being_deleted;
 use self::recovery::Hearing;
@@ -68,6 +70,8 @@ enum Event {
     Sync(usize),
     Hearing(Hearing),
     Greeting(usize, Vec<Uptime>),
+    /// Of one forwarder.
+    Datagram(usize, Datagram),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -84,6 +88,7 @@ pub struct World {
     pub servers: Vec<Server>,
     pub hindrances: Vec<Hindrances>,
     pub actors: Vec<Actor>,
+    pub forwarders: Vec<Forwarder>,
     /// Every membership that the catalog has held, the present one last.
     pub catalog: Vec<Arc<Membership>>,
     /// For each of those, how far the log was committed when it was stored.
@@ -116,6 +121,8 @@ pub struct World {
     pub has_polls: bool,
     /// Whether writers often connect anew after an append.
     pub has_reconnections: bool,
+    /// Whether forwarders read before each wait, and after each election.
+    pub has_forwarders: bool,
     pub is_tracing: bool,
     events: BTreeMap<(Duration, u64), Box<Event>>,
     scheduled: u64,
@@ -134,6 +141,7 @@ impl World {
             servers: (0..servers).map(|index| Server::new(member(index), Duration::ZERO)).collect(),
             hindrances: vec![Hindrances::default(); servers],
             actors: Vec::new(),
+            forwarders: Vec::new(),
             catalog: vec![Arc::new(first)],
             committed_before: vec![START],
             lives: vec![Incarnation(0); servers],
@@ -151,6 +159,7 @@ impl World {
             has_deposals: false,
             has_polls: false,
             has_reconnections: false,
+            has_forwarders: false,
             is_tracing: false,
             events: BTreeMap::new(),
             scheduled: 0,
@@ -236,6 +245,9 @@ impl World {
     }
 
     pub fn run_for(&mut self, time: Duration) {
+        if self.has_forwarders {
+            self.read_through_forwarders();
+        }
         self.run_until(time, |_| false);
     }
 
@@ -282,6 +294,10 @@ impl World {
             Event::Sync(index) => self.hindrances[index].disk_stalled_until,
             Event::Hearing(ref hearing) => self.hindrances[hearing.place()].paused_until,
             Event::Greeting(index, _) => self.hindrances[index].paused_until,
+            Event::Datagram(_, Datagram::Question(to, ..)) => {
+                self.hindrances[index_of(to)].paused_until
+            }
+            Event::Datagram(..) => Duration::ZERO,
         }
     }
 
@@ -304,6 +320,7 @@ impl World {
     fn deliver(&mut self, event: Event) {
         let now = self.now;
         match event {
+            Event::Datagram(id, datagram) => self.take_datagram(id, datagram),
             Event::Hearing(hearing) => self.hear(hearing),
             Event::Greeting(index, uptimes) => self.take_uptimes(index, &uptimes),
             Event::Request(from, mut request) => {
@@ -357,7 +374,11 @@ impl World {
 
     fn serve_client(&mut self, id: ClientId) {
         self.send_requests(id);
+        let was_writing = self.actors[id].is_writing();
         self.actors[id].report(&mut self.oracle, &self.servers, self.now);
+        if self.has_forwarders && !was_writing && self.actors[id].is_writing() {
+            self.read_through_forwarders();
+        }
         self.send_requests(id);
         self.catch_up_for(id);
         let actor = &mut self.actors[id];

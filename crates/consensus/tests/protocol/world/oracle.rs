@@ -164,6 +164,13 @@ impl Oracle {
         self.claim(start, bytes);
     }
 
+    /// A forwarder has given its client a reply from the writer of `term`, which had WAL up to
+    /// `wal_end`. The request had come after `past`.
+    pub fn release_reply(&self, term: Term, wal_end: Lsn, past: Past) {
+        self.confirm(term, past);
+        assert!(wal_end >= past.committed, "a reply missed a commit that came before its request");
+    }
+
     /// The writer of `term` has had a probe confirmed that it sent after `past`.
     pub fn confirm(&self, term: Term, past: Past) {
         let fenced = past.newest_writer > term || past.is_sealed || past.is_deleted;

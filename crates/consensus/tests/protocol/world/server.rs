@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use silt_base::{Generation, Lsn, Member, Membership};
+use silt_consensus::term_port::{Agreement, Subject};
 use silt_consensus::{
     Acceptor, Action, Backpressure, Boot, DiskWatermark, Head, Marks, Outcome, Record, Recovery,
     Reply, Request, RequestContext, Status,
@@ -193,6 +194,15 @@ impl Server {
         }
         let reply = self.qualified(reply, &self.live, &asked);
         self.waiting.push((from, asked, reply));
+    }
+
+    /// What its term port says.
+    pub fn answer(&self, subject: &Subject, now: Duration) -> Option<Agreement> {
+        let (Replica { state, .. }, asked) = (&self.disk.replica, &subject.membership);
+        let mut status = self.disk.replica.status();
+        self.recovery.timeline_recovery(()).qualify(&mut status, self.me(), state, asked);
+        self.recovery.stamp(&mut status, asked, self.uptime(now));
+        subject.answer(self.me(), status)
     }
 
     fn qualified(&self, mut reply: Reply, shown: &Replica, asked: &Membership) -> Reply {
