@@ -12,6 +12,11 @@ page server that is full, since only that drops a timeline within seconds of its
 
 **The cost.** A full page server may search once more before it drops a timeline.
 
-**What is left.** A use is noted when it begins, so a read that is still ingesting when a search starts is not noticed. To compare the LSN that the search found would close that, but a full server could then never drop a timeline that is being written.
+**A second hole, found by reading.** A use is noted when it begins, so a read that was still ingesting when a search started went unnoticed, and so did a follower that no read drove.
+A search now records the LSN that it found, and counts only while the timeline has ingested no more than that.
 
-**Test.** The same one, unchanged. It failed in 4 of 12 runs before the fix.
+That alone would keep a timeline for ever on a server that follows a busy writer for no reader, since ingest is always ahead of the last search. So ingest pauses before the search for a timeline that is about to leave, until a call needs more.
+Two disks that are lost after the search and before the timeline leaves still cost the commits, as they would a moment after it has left.
+
+**Tests.** The same one, unchanged, which failed in 4 of 12 runs before the first fix. `a_search_does_not_vouch_for_what_an_earlier_read_ingests_after_it` fails without the comparison of LSNs; it is a unit test, and the loss itself was not reproduced on a cluster.
+`a_timeline_that_nobody_reads_leaves_a_server_while_it_is_written` fails without the pause.

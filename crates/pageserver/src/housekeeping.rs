@@ -47,6 +47,8 @@ pub(crate) async fn run(
             let held = Vec::from_iter(
                 all.iter().filter(is_due).filter(|it| it.may_be_last_copy()).cloned(),
             );
+            let leaving = held.iter().filter(|it| it.is_idle_for(options.timeline_idle));
+            leaving.for_each(|it| it.feed.pause());
             search = (!held.is_empty()).then(|| open_timelines.pool().spawn(seek_copies(held)));
         }
         publish(node, &all, open_timelines, options);

@@ -5,7 +5,6 @@
 //! one first makes sure that it is not the last copy.
 
 use std::collections::HashMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,7 +12,7 @@ use futures::future::{BoxFuture, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use silt_base::waits::{self, Wait, Waits};
-use silt_base::{Context, Error, ErrorKind, Result, TenantId, TimelineId, TimelineSpec};
+use silt_base::{Context, Error, ErrorKind, Lsn, Result, TenantId, TimelineId, TimelineSpec};
 use silt_layers::{Origin, Store, Timeline, TimelineName};
 use silt_wire::Node;
 use tokio::sync::{OnceCell, oneshot};
@@ -22,6 +21,7 @@ use tokio_util::sync::DropGuard;
 use crate::Options;
 use crate::access::Target;
 use crate::ingest::{Feed, IngestPool};
+use crate::last_copies::OtherCopy;
 use crate::ownership::Ownership;
 use crate::tenants::{Tenant, Tenants};
 
@@ -31,8 +31,6 @@ const OPENS_AT_ONCE: usize = 16;
 const MANIFEST_PATIENCE: Duration = Duration::from_secs(1);
 /// How long an idle timeline stays for what may be the last copy of its WAL. It may have been deleted.
 const LAST_COPY_KEPT_FOR: Duration = Duration::from_hours(24);
-/// How long another copy is relied on once it was found.
-const SPARE_FOR: Duration = Duration::from_secs(5);
 pub(crate) const SEARCHES_AT_ONCE: usize = 64;
 /// How long a server looks for other copies while a caller waits.
 pub(crate) const SEARCH_PATIENCE: Duration = Duration::from_secs(2);
@@ -45,8 +43,8 @@ pub(crate) struct Resident {
     pub tenant: Arc<Tenant>,
     /// `None` once it should leave as soon as it can.
     last_used: Mutex<Option<Instant>>,
-    /// The time of the last search that found what it has ingested elsewhere too.
-    found_spare: Mutex<Option<Range<Instant>>>,
+    /// From the last search that found what it had ingested elsewhere too.
+    other_copy: Mutex<Option<OtherCopy>>,
     /// When a search for that last began, or else when it was opened.
     last_checked: Mutex<Instant>,
     /// When a full server last looked for that.
@@ -75,13 +73,9 @@ impl Resident {
 
     /// True until [`Self::seek_another_copy`] has found one, unless all is uploaded.
     pub fn may_be_last_copy(&self) -> bool {
-        // A use may have ingested more than an earlier search looked for.
-        let last_used = *self.last_used.lock();
-        let is_current = |search: &Range<Instant>| {
-            search.end.elapsed() <= SPARE_FOR && last_used.is_none_or(|used| used <= search.start)
-        };
+        let (ingested, last_used) = (self.layers.ingested(), *self.last_used.lock());
         !self.layers.is_uploaded()
-            && !self.found_spare.lock().as_ref().is_some_and(is_current)
+            && !self.other_copy.lock().is_some_and(|it| it.stands_in_for(ingested, last_used))
             && !self.is_idle_for(LAST_COPY_KEPT_FOR)
     }
 
@@ -95,11 +89,14 @@ impl Resident {
             Err(error) if error.kind() == ErrorKind::NotFound => Err(error),
             _ => self.ownership.upload().await,
         };
-        if found.is_err_and(|error| error.kind() != ErrorKind::NotFound) {
+        let reaches = match found {
+            Ok(reaches) => reaches,
+            // The timeline was deleted.
+            Err(error) if error.kind() == ErrorKind::NotFound => Lsn::MAX,
             // The owner may have uploaded it.
-            return self.layers.refresh().await.is_ok() && self.layers.is_uploaded();
-        }
-        *self.found_spare.lock() = Some(began..Instant::now());
+            Err(_) => return self.layers.refresh().await.is_ok() && self.layers.is_uploaded(),
+        };
+        *self.other_copy.lock() = Some(OtherCopy { reaches, began, ended: Instant::now() });
         true
     }
 }
@@ -299,7 +296,7 @@ impl OpenTimelines {
             feed,
             tenant,
             last_used: Mutex::new(Some(Instant::now())),
-            found_spare: Mutex::default(),
+            other_copy: Mutex::default(),
             last_checked: Mutex::new(Instant::now()),
             last_sought: Mutex::default(),
             opening,
@@ -352,7 +349,9 @@ impl OpenTimelines {
     }
 }
 
+/// For timelines that are about to leave.
 fn search_briefly(held: Vec<Arc<Resident>>) -> BoxFuture<'static, ()> {
+    held.iter().for_each(|resident| resident.feed.pause());
     Box::pin(async move {
         let searches = join_all(held.iter().map(|resident| resident.seek_another_copy()));
         tokio::time::timeout(SEARCH_PATIENCE, searches).await.ok();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
@@ -52,6 +52,7 @@ pub(crate) struct Feed {
     awaited: Mutex<BTreeMap<Lsn, usize>>,
     /// Notified when a call begins to wait.
     pub(super) is_awaited: Notify,
+    is_paused: AtomicBool,
     stop: CancellationToken,
 }
 
@@ -77,6 +78,7 @@ impl Feed {
             state: watch::Sender::new(State::Unstarted),
             awaited: Mutex::default(),
             is_awaited: Notify::new(),
+            is_paused: AtomicBool::new(false),
             stop: stop.clone(),
         };
         (Arc::new(feed), stop.drop_guard())
@@ -144,7 +146,18 @@ impl Feed {
 
     /// Ends a follower's sleep, but starts none.
     pub fn wake_follower(&self) {
+        self.is_paused.store(false, Relaxed);
         self.is_awaited.notify_one();
+    }
+
+    /// Ends ingest after the batch under way, until a call needs more. A timeline that followed a
+    /// busy writer would otherwise always be ahead of the other copy that was last found.
+    pub fn pause(&self) {
+        self.is_paused.store(true, Relaxed);
+    }
+
+    pub(super) fn is_paused(&self) -> bool {
+        self.is_paused.load(Relaxed) && self.wanted() == Lsn::ZERO
     }
 
     /// The nearest position that some call waits for, or zero. It is not the furthest, so that a
@@ -164,7 +177,7 @@ impl Feed {
 
     async fn wait_for(self: &Arc<Self>, position: Lsn) -> Result<()> {
         let _awaited = Awaited::register(self, position);
-        self.is_awaited.notify_one();
+        self.wake_follower();
         self.ensure_following();
         let (mut ingested, mut state) = (self.layers.watch_ingested(), self.state.subscribe());
         while *ingested.borrow_and_update() < position {

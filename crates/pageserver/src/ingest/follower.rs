@@ -42,6 +42,9 @@ impl<'a> Follower<'a> {
     /// Returns only a failure that trying again would not mend.
     pub async fn run(mut self) -> Error {
         loop {
+            while self.feed.is_paused() {
+                self.until_needed().await;
+            }
             let Err(error) = self.follow().await;
             if let Err(error) = self.recover(error).await {
                 return error;
@@ -92,7 +95,10 @@ impl<'a> Follower<'a> {
             if self.feed.obstacle.lock().take().is_some() {
                 self.last_needed = Instant::now();
             }
-            if self.is_dormant() {
+            if self.feed.is_paused() {
+                // This gives back the tenant's room for the log that was read ahead.
+                return Err(Error::conflict("ingest is paused"));
+            } else if self.is_dormant() {
                 self.until_needed().await;
             } else if decoder.position() >= reader.known_commit() && self.feed.wanted() == Lsn::ZERO
             {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use silt_testkit::{Cluster, Session, bytes_under, eventually, until};
+use silt_testkit::{Cluster, Credentials, PATIENCE, Session, bytes_under, eventually, until};
+use silt_wire::protocol::pages::Subject;
 use tokio::time::timeout;
 
 use super::support::*;
@@ -154,4 +155,35 @@ async fn timelines_leave_memory_when_idle_or_crowded_and_come_back_whole() {
     }
     assert_eq!(stored_version(&cluster, "shop/3").await, 3);
     cluster.silt("scrub").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_timeline_that_nobody_reads_leaves_a_server_while_it_is_written() {
+    let builder = Cluster::builder().setting("SILT_LOG_UPLOAD_AGE", "1h");
+    let cluster = builder.setting("SILT_TIMELINE_IDLE", "2s").start().await;
+    let session = cluster.create_tenant("shop").await;
+    create_table(&session, 1).await;
+    let (_, other) = owner_and_other(&cluster, "shop").await;
+    set_version(&session, 1).await;
+    let controller = Credentials::of_controller(&cluster, "shop").await;
+    let write = async {
+        loop {
+            set_version(&session, 2).await;
+        }
+    };
+    let read_once = async {
+        let holds = async |count| cluster.try_figure(other, "timelines").await == Some(count);
+        until("it follows the writer", async || {
+            let subject = Subject { lineage: Some(controller.lineage.clone()), shard: 0 };
+            let head = cluster.lsn("shop/main").await;
+            controller.server(other).ingest(subject, head, PATIENCE).await.unwrap();
+            holds(1).await
+        })
+        .await;
+        until("the timeline has left", async || holds(0).await).await;
+    };
+    tokio::select! {
+        () = read_once => {}
+        () = write => {}
+    }
 }
