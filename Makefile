@@ -68,7 +68,7 @@ lint: setup-tests ## Check the formatting, and run the linters and the type chec
 	flake8 --config scripts/open-bugs/.flake8 scripts/open-bugs
 	mypy --strict --cache-dir target/mypy scripts/plot.py scripts/record-release.py scripts/test-cost.py scripts/open-bugs/run.py
 	scripts/open-bugs/run.py --check
-	shellcheck --severity warning .ci/run .ci/stage scripts/far.sh scripts/package.sh
+	shellcheck --severity warning .ci/run .ci/stage scripts/bench-sparse.sh scripts/far.sh scripts/package.sh
 	cc -Wall -Wextra -Werror -fsyntax-only scripts/far.c
 
 setup: ## Install the packages and the Rust toolchain that are missing

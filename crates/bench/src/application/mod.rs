@@ -4,7 +4,7 @@
 //! can say what the database held at any [`Moment`]. A [`Script`] is a migration and a test suite
 //! in which every statement comes with the answer that a [`Model`] expects.
 //!
-//! Benchmarks that need only bulk use [`Documents`] or a [`SparseTable`], and those of commits use [`pgbench`].
+//! Benchmarks that need only bulk use [`Documents`] or [`SparseTables`], and those of commits use [`pgbench`].
 
 pub mod ballast;
 mod dataset;
@@ -29,7 +29,7 @@ pub use model::Model;
 pub use primary::Primary;
 pub use prose::Prose;
 pub use script::{Outcome, Script};
-pub use sparse::SparseTable;
+pub use sparse::SparseTables;
 pub use suite::Suite;
 
 #[cfg(test)]

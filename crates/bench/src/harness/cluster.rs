@@ -73,8 +73,17 @@ impl Cluster {
 
     /// Makes a tenant whose name ends in that of `request`, and returns its first branch.
     pub async fn create_tenant(&self, request: CreateTenant) -> Result<Branch> {
-        let request = CreateTenant { name: format!("{}{}", self.prefix, request.name), ..request };
-        let tenant = self.api.create_tenant(&request).await.context("create a tenant")?.name;
+        let request = CreateTenant { name: self.tenant_name(&request.name), ..request };
+        let tenant = self.api.create_tenant(&request).await.context("create a tenant")?;
+        self.first_branch(tenant.name).await
+    }
+
+    /// A tenant of this name is deleted when the benchmark ends.
+    pub fn tenant_name(&self, ending: &str) -> String {
+        format!("{}{ending}", self.prefix)
+    }
+
+    pub async fn first_branch(&self, tenant: String) -> Result<Branch> {
         let url = self.api.url(&tenant, FIRST_BRANCH, UrlQuery::default()).await?.url;
         Ok(Branch { api: self.api.clone(), tenant, name: FIRST_BRANCH.to_owned(), url })
     }

@@ -40,7 +40,7 @@ impl LocalNode {
 
     /// Kills the node, as a crash would.
     pub async fn kill(&self) -> Result<()> {
-        silt(&["node", "stop", self.name.as_str(), "--kill"]).await.map(drop)
+        silt(&["node", "stop", self.name.as_str(), "--kill"], &[]).await.map(drop)
     }
 
     /// Stops the node in its tracks, with its connections open.
@@ -52,8 +52,13 @@ impl LocalNode {
 
     /// Returns once the node serves.
     pub async fn start(&self) -> Result<()> {
-        silt(&["node", "start", self.name.as_str()]).await?;
-        let status = silt(&["--json", "status"]).await?;
+        self.start_with(&[]).await
+    }
+
+    /// The same with `settings`, such as `SILT_DISK_CACHE`, which last until it stops.
+    pub async fn start_with(&self, settings: &[(&str, &str)]) -> Result<()> {
+        silt(&["node", "start", self.name.as_str()], settings).await?;
+        let status = silt(&["--json", "status"], &[]).await?;
         let status: Value = serde_json::from_slice(&status).map_err(Error::internal)?;
         let mut nodes = status["nodes"].as_array().into_iter().flatten();
         let own = nodes.find(|node| node["name"] == self.name.as_str());
@@ -84,9 +89,9 @@ impl LocalNode {
 }
 
 /// Runs the program that this benchmark is part of, on the same cluster, and returns its output.
-async fn silt(arguments: &[&str]) -> Result<Vec<u8>> {
-    let output =
-        tokio::process::Command::new(std::env::current_exe()?).args(arguments).output().await?;
+pub async fn silt(arguments: &[&str], variables: &[(&str, &str)]) -> Result<Vec<u8>> {
+    let mut command = tokio::process::Command::new(std::env::current_exe()?);
+    let output = command.args(arguments).envs(variables.iter().copied()).output().await?;
     match output.status.success() {
         true => Ok(output.stdout),
         false => Err(Error::unavailable(String::from_utf8_lossy(&output.stderr).trim())),

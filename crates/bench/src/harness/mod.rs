@@ -15,7 +15,7 @@ mod tls;
 pub use cluster::{Branch, Cluster};
 pub use counters::{Counters, Counts, Monitors, StepCounts};
 pub use insider::{Credentials, Insider};
-pub use local_node::LocalNode;
+pub use local_node::{LocalNode, silt};
 pub use machines::ProcessorTimes;
 pub use processes::reaped_processor_time;
 pub use report::Report;

@@ -20,7 +20,9 @@ async fn benchmarks_find_every_answer_right_and_leave_no_tenant_behind() {
     assert!(history["survivors"].as_f64().unwrap() > 0.0, "{history}");
 
     bench("large --size 1MiB --selects 100 --forks 1").await;
-    let sparse = bench("large --sparse --size 16MiB --shards 1 --selects 10 --forks 1").await;
+    let sparse = "large --sparse --size 16MiB --shards 2 --selects 10 --forks 1";
+    let sparse = bench(&format!("{sparse} --writers 4 --turn 1s --restarts 1")).await;
+    assert!(sparse["sparse_backlog_records"].as_f64().unwrap() > 0.0, "{sparse}");
     assert!(sparse["database_bytes"].as_f64().unwrap() > f64::from(20 << 20), "{sparse}");
     assert!(cluster.api().await.all_tenants("").await.unwrap().is_empty());
 }

@@ -1,6 +1,9 @@
 //! A sharded tenant that is far larger than the page servers' caches, and the metadata of a far
 //! larger one still. The caches are the cluster's to set.
 
+mod sparse;
+mod writers;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,12 +14,13 @@ use silt_api::{CreateTenant, NodeRole, UpdateTenant};
 use silt_base::{ImageId, Key, Lsn, Result, Shard, TenantId, TimelineId, parse_size};
 use silt_layers::{ImageWriter, Origin, Store, TimelineName};
 
-use crate::application::{Documents, SparseTable};
+use crate::application::Documents;
 use crate::harness::{
     Branch, Cluster, Report, Samples, Session, choose_seed, milliseconds, progress,
 };
 
 const TABLES: u64 = 4;
+const DENSE_SHARDS: u8 = 4;
 const SMALL_BYTES: u64 = 10 << 20;
 const CACHE_SHARE_GOAL: f64 = 0.1;
 const SYNTHESIZED_BYTES: u64 = 2 << 40;
@@ -28,43 +32,46 @@ pub struct Options {
     /// How much data is loaded
     #[arg(long, default_value = "20GiB", value_parser = parse_size)]
     size: u64,
-    /// Put one small row on each page, so that many pages load quickly and take little space
+    /// Import one small row on each page, for a size of up to 2 TB, and update random rows
+    ///
+    /// It kills and restarts the local cluster's page servers. 2 TB take about 20 GB of object
+    /// storage, and as much again for each copy on page servers.
     #[arg(long)]
     sparse: bool,
     /// Forks that are timed, of this tenant and of a small one
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     forks: u32,
-    /// How many shards it is striped over
-    #[arg(long, default_value_t = 4)]
-    shards: u8,
+    /// How many shards it is striped over [default: 4, or with --sparse the import's choice]
+    #[arg(long)]
+    shards: Option<u8>,
     /// Selects of a random row
     #[arg(long, default_value_t = 5000)]
     selects: usize,
     /// Fixes the data [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
-}
-
-enum Table {
-    Dense(Documents),
-    Sparse(SparseTable),
+    #[command(flatten)]
+    when_sparse: sparse::SparseOptions,
 }
 
 pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     let random = &mut SmallRng::seed_from_u64(choose_seed(options.seed));
+    if options.sparse {
+        return Box::pin(sparse::run(cluster, &options, random)).await;
+    }
     let create = |name| {
         cluster.create_tenant(CreateTenant {
-            shards: Some(options.shards),
+            shards: options.shards.or(Some(DENSE_SHARDS)),
             ..CreateTenant::named(name)
         })
     };
     let (main, small) = (create("large").await?, create("small").await?);
-    let mut report = Report::new(if options.sparse { "large-sparse" } else { "large" });
-    let small_tables = load(&small, SMALL_BYTES.min(options.size), options.sparse, random).await?;
+    let mut report = Report::new("large");
+    let small_tables = load(&small, SMALL_BYTES.min(options.size), random).await?;
 
     progress(format_args!("loading {:.0} MiB", options.size as f64 / MEBIBYTE));
     let started = Instant::now();
-    let tables = load(&main, options.size, options.sparse, random).await?;
+    let tables = load(&main, options.size, random).await?;
     let size = main.connect().await?.number("select pg_database_size(current_database())").await?;
     report.figure("database_bytes", size as f64);
     report.figure("load_and_upload_mib_per_second", speed(size as f64, started));
@@ -90,14 +97,16 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     report.goal("open_a_shard_and_read_a_page_ms", milliseconds(started.elapsed()), OPEN_GOAL_MS);
     let (session, mut selects) = (main.connect().await?, Vec::new());
     for table in tables.iter().cycle().take(options.selects) {
-        selects.push(table.select(&session, random).await?);
+        selects.push(select(table, &session, random).await?);
     }
     report.distribution("select_ms", "a random row", Samples::of_durations(selects));
     let started = Instant::now();
     try_join_all(tables.iter().map(|table| table.check_every_row(&main.url))).await?;
     report.figure("scan_mib_per_second", speed(size as f64, started));
 
-    report_limits(cluster, stored, &mut report).await?;
+    let caches: u64 = figures(cluster, "cache_limit_bytes").await?.iter().sum();
+    report.goal("all_caches_over_stored", caches as f64 / stored, CACHE_SHARE_GOAL);
+    report_memory(cluster, &mut report).await?;
     let open_time = milliseconds(open_synthesized_shard().await?);
     report.goal("open_a_synthesized_2_tb_shard_ms", open_time, OPEN_GOAL_MS);
     Ok(report)
@@ -108,21 +117,8 @@ fn speed(bytes: f64, since: Instant) -> f64 {
 }
 
 /// Returns once the tables are in object storage, and the compute has stopped.
-async fn load(
-    branch: &Branch,
-    bytes: u64,
-    is_sparse: bool,
-    random: &mut impl Rng,
-) -> Result<Vec<Table>> {
-    let tables = if is_sparse {
-        let loads = (0..TABLES).map(|number| {
-            SparseTable::new(format!("sparse_{number}"), bytes / TABLES, random).load(&branch.url)
-        });
-        try_join_all(loads).await?.into_iter().map(Table::Sparse).collect()
-    } else {
-        let tables = Documents::load_many(&branch.url, TABLES, bytes, random).await?;
-        tables.into_iter().map(Table::Dense).collect()
-    };
+async fn load(branch: &Branch, bytes: u64, random: &mut impl Rng) -> Result<Vec<Documents>> {
+    let tables = Documents::load_many(&branch.url, TABLES, bytes, random).await?;
     branch.stop_compute().await?;
     branch.upload().await.map(|()| tables)
 }
@@ -131,12 +127,12 @@ async fn load(
 async fn time_fork(
     parent: &Branch,
     number: u32,
-    table: &Table,
+    table: &Documents,
     random: &mut impl Rng,
 ) -> Result<Duration> {
     let started = Instant::now();
     let fork = parent.fork_to_use(format!("fork-{number}"), None, false).await?;
-    table.select(&fork.connect().await?, random).await?;
+    select(table, &fork.connect().await?, random).await?;
     let took = started.elapsed();
     fork.delete().await.map(|()| took)
 }
@@ -162,32 +158,22 @@ async fn clean_and_scrub(
     Ok(())
 }
 
-impl Table {
-    async fn select(&self, session: &Session, random: &mut impl Rng) -> Result<Duration> {
-        match self {
-            Self::Dense(table) => table.select(session, random.random_range(0..table.rows())).await,
-            Self::Sparse(table) => table.select(session, random).await,
-        }
-    }
-
-    async fn check_every_row(&self, url: &str) -> Result<()> {
-        match self {
-            Self::Dense(table) => table.check_every_row(url).await,
-            Self::Sparse(table) => table.check_every_row(url).await,
-        }
-    }
+async fn select(table: &Documents, session: &Session, random: &mut impl Rng) -> Result<Duration> {
+    table.select(session, random.random_range(0..table.rows())).await
 }
 
-async fn report_limits(cluster: &Cluster, stored: f64, report: &mut Report) -> Result<()> {
-    let nodes = cluster.api.nodes().await?;
-    let figures = |name: &'static str| {
-        let servers = nodes.iter().filter(|node| node.role == NodeRole::Pageserver);
-        servers.filter_map(move |node| node.load.get(name).copied())
-    };
-    let caches: u64 = figures("cache_limit_bytes").sum();
-    report.goal("all_caches_over_stored", caches as f64 / stored, CACHE_SHARE_GOAL);
+/// One figure of each page server's heartbeat.
+async fn figures(cluster: &Cluster, name: &str) -> Result<Vec<u64>> {
+    let servers = cluster.api.nodes().await?.into_iter();
+    let servers = servers.filter(|node| node.role == NodeRole::Pageserver);
+    Ok(servers.filter_map(|node| node.load.get(name).copied()).collect())
+}
+
+async fn report_memory(cluster: &Cluster, report: &mut Report) -> Result<()> {
     let peak = cluster.peak_memory(NodeRole::Pageserver);
-    if let Some((peak, limit)) = peak.zip(figures("memory_limit_bytes").max()) {
+    if let Some((peak, limit)) =
+        peak.zip(figures(cluster, "memory_limit_bytes").await?.into_iter().max())
+    {
         report.goal("page_server_peak_memory_mib", peak as f64 / MEBIBYTE, limit as f64 / MEBIBYTE);
     }
     Ok(())
