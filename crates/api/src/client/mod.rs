@@ -2,6 +2,7 @@
 
 mod calls;
 mod controllers;
+mod early_forks;
 mod transfer;
 
 use std::path::PathBuf;
@@ -13,6 +14,7 @@ use serde::de::DeserializeOwned;
 use silt_base::{Context, Error, Result};
 
 use self::controllers::Controllers;
+pub use self::early_forks::Confirmation;
 pub use self::transfer::Download;
 use crate::{Failure, IDEMPOTENCY_KEY, SHOW_UNCONFIRMED};
 
@@ -120,9 +122,20 @@ impl Client {
         &self,
         method: Method,
         path: &[&str],
+        attempt: impl FnMut(RequestBuilder) -> F,
+    ) -> Result<T> {
+        let key = (method != Method::GET).then(new_key);
+        self.ask_with_key(method, path, key.as_deref(), attempt).await
+    }
+
+    /// The same with a given idempotency key.
+    async fn ask_with_key<T, F: Future<Output = Result<T>>>(
+        &self,
+        method: Method,
+        path: &[&str],
+        key: Option<&str>,
         mut attempt: impl FnMut(RequestBuilder) -> F,
     ) -> Result<T> {
-        let key = (method != Method::GET).then(|| format!("{:032x}", rand::random::<u128>()));
         let mut began = (!self.is_slow_by_right).then(Instant::now);
         let mut pause = PAUSE_MIN;
         let subject = match path {
@@ -133,7 +146,7 @@ impl Client {
             let (order, mut failures) = (self.controllers.order(subject), Vec::new());
             for (place, &index) in order.iter().enumerate() {
                 let mut request = self.request(index, method.clone(), path);
-                if let Some(key) = &key {
+                if let Some(key) = key {
                     request = request.header(IDEMPOTENCY_KEY, key);
                 }
                 let outcome = tokio::select! {
@@ -175,6 +188,10 @@ impl Client {
     }
 }
 
+fn new_key() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
 fn parse_url(text: &str) -> Result<Url> {
     Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https")).ok_or_else(|| {
         Error::invalid(format_args!("{text:?} is not a URL like http://127.0.0.1:7400"))
@@ -182,8 +199,11 @@ fn parse_url(text: &str) -> Result<Url> {
 }
 
 async fn read_reply<T: DeserializeOwned>(request: RequestBuilder) -> Result<T> {
-    let body = send(request).await?.bytes().await.map_err(unreachable)?;
-    serde_json::from_slice(&body)
+    parse(&send(request).await?.bytes().await.map_err(unreachable)?)
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    serde_json::from_slice(body)
         .map_err(|error| Error::internal(format_args!("the controller's reply is odd: {error}")))
 }
 

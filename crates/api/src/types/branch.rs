@@ -4,7 +4,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use silt_base::{Lsn, TimelineId};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{At, Timestamp};
+use super::{At, Failure, Timestamp};
 
 /// A name for one line of a tenant's history.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -81,6 +81,16 @@ impl CreateBranch {
     pub fn fork(name: impl Into<String>, from: impl Into<String>) -> Self {
         Self { name: name.into(), from: Some(from.into()), ..Self::default() }
     }
+}
+
+/// The second line of an early answer.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Confirmed {
+    /// Whether no older copy of the catalog can undo the fork. If not, repeat the request.
+    pub confirmed: bool,
+    /// Why not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failure: Option<Failure>,
 }
 
 /// Changes the settings that are given.

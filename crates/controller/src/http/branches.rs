@@ -14,11 +14,11 @@ use silt_wire::ComputeMode;
 use silt_wire::protocol::control::Login;
 use utoipa_axum::routes;
 
-use super::confirmation::{Data, DataReply};
+use super::confirmation::{Data, DataReply, Gated};
 use super::extract::{
     Body, BranchName, NoFields, OnBranch, OnGuessedTenant, OnTenant, Path, Query, TenantName,
 };
-use super::{Reply, Routes, Shared, list};
+use super::{Refusal, Reply, Routes, Shared, list};
 use crate::branches::BranchPath;
 use crate::branches::Forked;
 use crate::rows::{self, Caller, Tenant};
@@ -51,13 +51,17 @@ async fn list_branches(
 }
 
 /// Forks a branch, and returns the fork with its URL.
+///
+/// With `start` and the header `Accept: application/x-ndjson`, the reply may have that type and two
+/// lines. The first is the `Branch`, as soon as the catalog has it. The second is a `Confirmed`.
+/// Clients can log in before the second line, and get no answer from Postgres until the fork is confirmed.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches", tag = "branches", params(TenantName),
     request_body = CreateBranch, responses((status = OK, body = Branch)))]
 async fn create_branch(
     State(controller): State<Shared>,
     on: OnGuessedTenant,
     Body(wanted): Body<CreateBranch>,
-) -> Reply<Branch> {
+) -> Result<Gated<Json<Branch>>, Refusal> {
     let (controller, wanted) = (&controller, &wanted);
     let create = on.run(controller, wanted, |tenant, request| async move {
         let start = || {
@@ -84,9 +88,13 @@ async fn create_branch(
         };
         let url = request.caller.require_access(&branch).and_then(|()| url()).ok();
         let shown = Branch { url, ..show(&tenant, branch.clone()) };
-        Ok(with_empty_tables(controller, shown, may_lack_unlogged_rows.then_some(&branch)).await)
+        let lacking = may_lack_unlogged_rows.then_some(&branch);
+        let shown = with_empty_tables(controller, shown, lacking).await;
+        // The names of tables are the fork's data.
+        let may_be_early = host.is_some() && shown.empty_unlogged_tables.is_empty();
+        Ok(Gated { answer: Json(shown), may_be_early })
     });
-    Ok(Json(create.await?))
+    Ok(create.await?)
 }
 
 /// Shows a branch.

@@ -1,15 +1,18 @@
 //! Holds back an answer that tells of a change until no older copy of the catalog can pass for current.
 //!
-//! Every answer waits, unless its handler returns it as [`Live`] or as [`Data`].
+//! Every answer waits, unless its handler returns it as [`Live`], as [`Data`] or as [`Gated`].
 
 use std::collections::BTreeSet;
 
+use axum::body::{Body, Bytes};
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use silt_api::SHOW_UNCONFIRMED;
+use futures::{StreamExt, stream};
+use silt_api::{Confirmed, EARLY_ANSWER, SHOW_UNCONFIRMED};
 use silt_base::{Error, Result};
 
 use super::{Refusal, Shared};
@@ -24,6 +27,13 @@ pub struct Live<T>(pub T);
 /// change of those.
 pub struct Data<T>(pub T);
 
+/// The answer about a new fork. Its sessions wait for the confirmation by themselves, so a client
+/// may ask to have this first, and the confirmation as a second line.
+pub struct Gated<T> {
+    pub answer: T,
+    pub may_be_early: bool,
+}
+
 pub type LiveReply<T> = Result<Live<Json<T>>, Live<Refusal>>;
 pub type DataReply<T> = Result<Data<Json<T>>, Data<Refusal>>;
 
@@ -32,6 +42,8 @@ pub type DataReply<T> = Result<Data<Json<T>>, Data<Refusal>>;
 enum Needs {
     #[default]
     Everything,
+    /// The same, but afterwards if the client asks for that.
+    EverythingInTheEnd,
     AllButSettings,
     Nothing,
 }
@@ -45,6 +57,13 @@ impl<T: IntoResponse> IntoResponse for Live<T> {
 impl<T: IntoResponse> IntoResponse for Data<T> {
     fn into_response(self) -> Response {
         (Extension(Needs::AllButSettings), self.0).into_response()
+    }
+}
+
+impl<T: IntoResponse> IntoResponse for Gated<T> {
+    fn into_response(self) -> Response {
+        let needs = if self.may_be_early { Needs::EverythingInTheEnd } else { Needs::Everything };
+        (Extension(needs), self.answer).into_response()
     }
 }
 
@@ -69,6 +88,7 @@ pub async fn confirm_changes(
 ) -> Response {
     let is_read = request.method().is_safe();
     let takes_unconfirmed = request.headers().get(SHOW_UNCONFIRMED).is_some_and(|it| it == "true");
+    let takes_two_lines = accepts_early_answer(request.headers());
     let ((response, reads), decision) = Decision::of(Read::all_of(next.run(request))).await;
     let status = response.status();
     let needs: Needs = response.extensions().get().copied().unwrap_or_default();
@@ -77,18 +97,44 @@ pub async fn confirm_changes(
     if needs == Needs::Nothing || !tells_outcome || is_read && takes_unconfirmed {
         return response;
     }
+    let decision = decision.filter(|_| status.is_success());
+    if needs == Needs::EverythingInTheEnd && takes_two_lines {
+        return followed_by(response, async move { confirm_change(&controller, decision).await });
+    }
     let outcome = match is_read {
-        true => confirm_shown(&controller, &reads, needs == Needs::Everything).await,
-        false => controller
-            .bootstrap
-            .rollback_guard
-            .confirm_through(decision.filter(|_| status.is_success()))
-            .await
-            .map_err(|error| {
-                error.context("the request may have taken effect, but cannot be confirmed yet")
-            }),
+        true => confirm_shown(&controller, &reads, needs != Needs::AllButSettings).await,
+        false => confirm_change(&controller, decision).await,
     };
     outcome.map_or_else(|error| Refusal(error).into_response(), |()| response)
+}
+
+fn accepts_early_answer(headers: &HeaderMap) -> bool {
+    let lists = headers.get_all(ACCEPT).iter().filter_map(|it| it.to_str().ok());
+    lists.flat_map(|it| it.split(',')).any(|it| it.trim().eq_ignore_ascii_case(EARLY_ANSWER))
+}
+
+/// Sends the body of `response` at once, as one line, and then the outcome of `confirm`.
+fn followed_by(
+    response: Response,
+    confirm: impl Future<Output = Result<()>> + Send + 'static,
+) -> Response {
+    let line = |json: &[u8]| Bytes::from([json, b"\n"].concat());
+    let first = async move {
+        axum::body::to_bytes(response.into_body(), usize::MAX).await.map(|json| line(&json))
+    };
+    let second = async move {
+        let failure = confirm.await.err().map(|error| Refusal(error).into_failure());
+        let json = serde_json::to_vec(&Confirmed { confirmed: failure.is_none(), failure });
+        json.map(|json| line(&json)).map_err(axum::Error::new)
+    };
+    let lines = stream::once(first).chain(stream::once(second));
+    ([(CONTENT_TYPE, EARLY_ANSWER)], Body::from_stream(lines)).into_response()
+}
+
+async fn confirm_change(controller: &Shared, decision: Option<Decision>) -> Result<()> {
+    controller.bootstrap.rollback_guard.confirm_through(decision).await.map_err(|error| {
+        error.context("the request may have taken effect, but cannot be confirmed yet")
+    })
 }
 
 async fn confirm_shown(

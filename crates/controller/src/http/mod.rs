@@ -62,8 +62,9 @@ impl From<Error> for Refusal {
     }
 }
 
-impl IntoResponse for Refusal {
-    fn into_response(self) -> Response {
+impl Refusal {
+    /// Counts and logs a failure that is the cluster's.
+    fn into_failure(self) -> Failure {
         if matches!(
             self.0.kind(),
             ErrorKind::Unavailable | ErrorKind::Damaged | ErrorKind::Internal
@@ -71,7 +72,13 @@ impl IntoResponse for Refusal {
             METRICS.requests_failed.inc();
             tracing::warn!(error = %self.0, "a request failed");
         }
-        let failure = Failure::from(self.0);
+        self.0.into()
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let failure = self.into_failure();
         let status = StatusCode::from_u16(failure.status()).expect("a status of HTTP");
         // Or a token that was revoked could keep its connections by asking on.
         let hang_up = failure.code == ErrorKind::Denied;
@@ -81,7 +88,7 @@ impl IntoResponse for Refusal {
 
 /// The schemas that no handler names.
 #[derive(utoipa::OpenApi)]
-#[openapi(components(schemas(Failure, silt_api::At)))]
+#[openapi(components(schemas(Failure, silt_api::At, silt_api::Confirmed)))]
 struct Schemas;
 
 pub fn router(controller: Shared) -> Router {

@@ -120,13 +120,13 @@ async fn a_fork_that_was_first_written_after_the_backup_keeps_its_wal() {
 }
 
 /// Object storage then confirms every change, as it does while most acceptors are down.
-fn without_witnesses() -> Builder {
+pub(super) fn without_witnesses() -> Builder {
     Cluster::builder().embedded().setting("SILT_PLANTED_BUG", "no-witnesses")
 }
 
 /// Returns the file that is in their way. The rest of object storage stays within reach, since page
 /// servers that lack a layer could serve no wake.
-fn block_editions(cluster: &Cluster) -> PathBuf {
+pub(super) fn block_editions(cluster: &Cluster) -> PathBuf {
     block_folder(cluster, "catalog-editions")
 }
 

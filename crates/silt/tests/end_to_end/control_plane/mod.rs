@@ -4,6 +4,7 @@ mod api;
 mod backups;
 mod clocks;
 mod crashes;
+mod early_starts;
 mod fork_tokens;
 mod fuzz;
 mod getting_through;
