@@ -181,6 +181,7 @@ of the correctness review by their harm. A new file needs no line here.
 ## Crashes, hangs and other broken promises
 
 - [A written fork could not start again without object storage](written-fork-waited-for-s3.md)
+- [A bulk load beside slow page servers stalled every other session](bulk-load-stalled-other-sessions.md)
 - [A host's index of cached pages had no bound](page-index-without-a-bound.md)
 - [A clock that was ahead had a branch's own times refused as not kept](fast-clock-refuses-times.md)
 - [A reset refused inherited times as not kept, if a slow controller had made the branch](slow-controller-dates-a-fork.md)

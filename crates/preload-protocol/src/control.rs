@@ -11,7 +11,7 @@ use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::mailbox::Mailboxes;
-use crate::wal::{SavedWrites, SentWrites};
+use crate::wal::{SavedWrites, SentWrites, WalRate};
 use crate::{SessionSlot, TermTickets};
 
 /// The most sessions that one compute has at once.
@@ -79,6 +79,7 @@ pub struct Fields {
     pub asynchronous_commit: Padded<AtomicU64>,
     pub sent_writes: Padded<SentWrites>,
     pub saved_writes: Padded<SavedWrites>,
+    pub wal_rate: Padded<WalRate>,
     /// From the library: how many pages the scratch file holds.
     pub scratch_pages: Padded<AtomicU32>,
     pub term: Padded<TermTickets>,

@@ -50,6 +50,18 @@ pub struct SentWrites {
     pub written_lsn_address: AtomicU64,
 }
 
+/// How fast Postgres may write WAL, while page servers are behind.
+#[repr(C)]
+#[derive(Default)]
+pub struct WalRate {
+    /// From the host: for all processes together, or zero for no limit.
+    pub bytes_per_second: AtomicU64,
+    /// Only for the library: until when, as `monotonic_nanos`, processes have used up that rate.
+    pub paid_until: AtomicU64,
+    /// From the library: how many pauses it has asked for since the host last took this.
+    pub pauses: AtomicU64,
+}
+
 /// From the host: the writes of which a quorum has every record that needs it.
 #[repr(C)]
 #[derive(Default)]

@@ -10,6 +10,7 @@
 //! | `files` | paged files: those of storage, with the scratch laid over them, and what a shutdown leaves in them |
 //! | `scratch` | written pages and the tables of files, which all of Postgres's processes share |
 //! | `wal` | writes and flushes of the WAL |
+//! | `pace` | how long a process pauses when it writes WAL faster than page servers ingest it |
 //! | `session` | a client's socket, which comes from the host instead of a listener, and when a reply may leave |
 //! | `limits` | fails a statement whose WAL the host would refuse |
 //! | `init_forks` | a transaction's new init forks, whose pages must all be in the WAL |
@@ -40,6 +41,7 @@ mod host;
 mod init_forks;
 mod limits;
 mod link;
+mod pace;
 mod path;
 #[allow(unsafe_code)]
 mod postgres;

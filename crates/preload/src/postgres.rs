@@ -22,6 +22,7 @@ pub mod log;
 pub mod login_triggers;
 pub mod logins;
 pub mod parameters;
+pub mod pause;
 pub mod reminder;
 pub mod secrets;
 pub mod standby;

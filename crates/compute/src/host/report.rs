@@ -106,6 +106,7 @@ impl Host {
             ("pages_dropped", METRICS.pages_dropped.get()),
             ("pages_refetched", METRICS.pages_refetched.get()),
             ("slowed_writes", METRICS.slowed_writes.get()),
+            ("held_appends", METRICS.held_appends.get()),
             ("computes_discarded", METRICS.discarded.get()),
         ];
         self.node.update_status(|status| {

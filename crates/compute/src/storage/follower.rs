@@ -114,14 +114,15 @@ impl Follower {
         while self.ingested < wanted {
             let asked = Instant::now();
             let Ok(reached) = client.ingest(wanted, INGEST_PATIENCE).await else {
-                self.wal.throttle.set_rate(None);
+                self.wal.throttle.set_rate(None, asked.into());
                 sleep_until(asked + INGEST_PATIENCE).await;
                 continue;
             };
             let saved = self.writer.saved();
             self.ingested = self.ingested.max(saved.min(reached));
             self.raise_floor();
-            self.wal.throttle.set_rate(self.pace.limit(reached, saved, Instant::now()));
+            let now = Instant::now();
+            self.wal.throttle.set_rate(self.pace.limit(reached, saved, now), now.into());
         }
     }
 }

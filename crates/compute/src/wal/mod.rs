@@ -76,7 +76,7 @@ impl Wal {
         Self {
             role,
             passes,
-            throttle: Throttle::default(),
+            throttle: Throttle::new(control.clone()),
             commits: WaitCounter::default(),
             unlogged_change: Default::default(),
             validator: Mutex::new(validator),

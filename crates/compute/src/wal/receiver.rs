@@ -161,7 +161,7 @@ impl Receiver {
             self.report_when_saved(end, since)?;
         }
         if let Some(delay) = self.wal.throttle.delay(bytes, Instant::now()) {
-            METRICS.slowed_writes.inc();
+            METRICS.held_appends.inc();
             std::thread::sleep(delay);
         }
         Ok(())

@@ -206,6 +206,7 @@ unsafe fn read_at(
     offset: off_t,
 ) -> Result<isize> {
     let (start, mut done) = (unsigned(offset)?, 0);
+    super::pace::amid_work(compute);
     if let Target::Paged(paged) = &file.target {
         paged.admit_read(&compute.files, start, super::databases::is_creating())?;
     }
@@ -227,6 +228,7 @@ unsafe fn write_at(
     offset: off_t,
 ) -> Result<isize> {
     let (start, mut done) = (unsigned(offset)?, 0);
+    super::pace::amid_work(compute);
     for part in parts.iter().filter(|part| part.iov_len > 0) {
         let bytes = unsafe { from_raw_parts(part.iov_base.cast(), part.iov_len) };
         done += compute.write(file, start + done as u64, bytes)?;

@@ -75,6 +75,7 @@ unsafe extern "C" fn on_utility(
         unsafe { super::transactions::begin_commit(Commit::Irrevocable) };
     }
     if let Some(compute) = super::COMPUTE.get() {
+        super::pace::before_statement(compute);
         unsafe { super::unlogged::before_utility(compute, statement, command) };
     }
     unsafe { statements::replace_query_id(statement, |id| query_texts::utility_id(command, id)) };

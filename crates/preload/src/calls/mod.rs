@@ -43,6 +43,7 @@ mod extensions;
 mod identity;
 mod logins;
 mod names;
+mod pace;
 mod process;
 mod secrets;
 mod sequences;

@@ -99,6 +99,7 @@ interpose! { compute;
         super::transactions::follow();
         super::statements::follow();
         super::extensions::follow();
+        super::pace::follow();
         super::secrets::guard();
         crate::postgres::toast::hide_indexes();
         parameters::allow(SetBy::Anyone);

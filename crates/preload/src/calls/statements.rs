@@ -22,6 +22,7 @@ unsafe extern "C" fn on_execution(query: *mut c_void, flags: c_int) {
     compute.sessions.note(Event::Execution);
     let is_change = unsafe { statements::changes_rows(query) };
     if is_change {
+        super::pace::before_statement(compute);
         unsafe { super::unlogged::before_write(compute) };
     }
     super::sequences::around_start(compute, is_change, start);

@@ -19,6 +19,7 @@ mod lossy_stops;
 mod lost_hosts;
 mod mailboxes;
 mod outages;
+mod pacing;
 mod page_cache;
 mod patches;
 mod pipelines;
