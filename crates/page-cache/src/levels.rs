@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use silt_base::{BootId, Key, KeySet, Lineage, Lsn, Result, TimelineId, TimelineSpec};
-use silt_page_client::PageClient;
+use silt_page_client::{PageClient, WalFingerprint};
 use silt_postgres::directory::StoredFork;
 use tokio::sync::OnceCell;
 
@@ -18,6 +18,7 @@ use crate::metrics::METRICS;
 use crate::pacing::FilledCache;
 use crate::page::Fetched;
 use crate::sizes::{KnownSizes, Sizes};
+use crate::timeline::TimelineCache;
 use crate::usage::{Access, Class, Counts};
 use crate::versions::Knowledge;
 
@@ -202,6 +203,34 @@ async fn bring_up_to(
     }
 }
 
+/// What a cache needs before a compute may read it.
+enum Need {
+    Nothing,
+    /// It may have been filled from other WAL, and that cannot be checked.
+    Replacing,
+    /// A page server's word that the WAL has this fingerprint at K.
+    Comparing(Lsn, WalFingerprint),
+    /// The changes since K, with a fingerprint there that matches any that the cache has.
+    Listing(Lsn, Option<WalFingerprint>),
+}
+
+impl Need {
+    fn of(cache: &TimelineCache, lsn: Lsn, controller: BootId) -> Self {
+        let (is_unused, is_checked) = (cache.is_unused(), cache.is_checked_for(controller));
+        let Knowledge { known_through, fingerprint, .. } = cache.versions().knowledge();
+        // None is loaded without a fingerprint, so an unused one is empty.
+        if fingerprint.is_none() && !is_unused && !is_checked {
+            Self::Replacing
+        } else if lsn <= known_through && is_checked {
+            Self::Nothing
+        } else if lsn < known_through {
+            fingerprint.map_or(Self::Nothing, |it| Self::Comparing(known_through, it))
+        } else {
+            Self::Listing(known_through, fingerprint)
+        }
+    }
+}
+
 /// Raises K to `lsn`. Returns false instead if the cache was filled from other WAL, or may have been.
 async fn check_and_advance(
     filled: &Arc<FilledCache>,
@@ -210,29 +239,49 @@ async fn check_and_advance(
     lsn: Lsn,
     controller: BootId,
 ) -> Result<bool> {
-    let (is_unused, is_checked) =
-        (filled.cache.is_unused(), filled.cache.is_checked_for(controller));
-    let Knowledge { known_through, fingerprint, .. } = filled.cache.versions().knowledge();
-    // None is loaded without a fingerprint, so an unused one is empty. Any other cannot be checked.
-    if fingerprint.is_none() && !is_unused && !is_checked {
-        return Ok(false);
+    loop {
+        match Need::of(&filled.cache, lsn, controller) {
+            Need::Nothing => return Ok(true),
+            Need::Replacing => return Ok(false),
+            Need::Comparing(at, fingerprint) => {
+                return client.has_wal(timeline.id, at, fingerprint).await;
+            }
+            Need::Listing(..) => {
+                let call = list_changes(filled.clone(), client.clone(), lsn, controller);
+                if let Some(is_advanced) = filled.listings.ask(lsn, call).await.flatten() {
+                    return is_advanced;
+                }
+            }
+        }
     }
-    if lsn <= known_through && is_checked {
-        return Ok(true);
-    }
-    if lsn < known_through {
-        let Some(fingerprint) = fingerprint else { return Ok(true) };
-        return client.has_wal(timeline.id, known_through, fingerprint).await;
-    }
-    let began = Instant::now();
-    let changes = client.changes(known_through, lsn).await?;
-    METRICS.changes_seconds.observe(began.elapsed().as_secs_f64());
-    if fingerprint.is_some() && fingerprint != changes.fingerprint_after {
-        return Ok(false);
-    }
-    let filled = filled.clone();
-    let advanced = tokio::task::spawn_blocking(move || filled.cache.advance(changes)).await;
-    advanced.map(|()| true).map_err(silt_base::Error::internal)
+}
+
+/// The same by a list of changes. `None` if by its turn the cache needs no such list.
+async fn list_changes(
+    filled: Arc<FilledCache>,
+    client: PageClient,
+    lsn: Lsn,
+    controller: BootId,
+) -> Option<Result<bool>> {
+    let Need::Listing(after, fingerprint) = Need::of(&filled.cache, lsn, controller) else {
+        return None;
+    };
+    let advance = async {
+        let began = Instant::now();
+        let changes = client.changes(after, lsn).await?;
+        METRICS.changes_seconds.observe(began.elapsed().as_secs_f64());
+        if fingerprint.is_some() && fingerprint != changes.fingerprint_after {
+            return Ok(false);
+        }
+        let take_in = move || {
+            filled.cache.advance(changes);
+            // The compute that asked may be gone, and the next must not take it for an unused cache.
+            filled.cache.note_checked_for(controller);
+            true
+        };
+        tokio::task::spawn_blocking(take_in).await.map_err(silt_base::Error::internal)
+    };
+    Some(advance.await)
 }
 
 fn eldest(lineage: &Lineage) -> &TimelineSpec {

@@ -15,6 +15,7 @@
 //! | `levels` | the caches that one compute reads, and which of them answers for a key |
 //! | `caches` | opens and closes caches and evicts their pages, to keep within the host's limits |
 //! | `pacing` | how much fills may fetch, and how fast |
+//! | `listings` | one call at a time for a timeline's changes, which no compute owns |
 //! | `timeline` | one timeline's files |
 //! | `versions` | which version of a page holds at which LSN, without I/O |
 //! | `profile` | which pages the last few computes read, without I/O |
@@ -26,6 +27,7 @@ mod caches;
 mod fill;
 mod joins;
 mod levels;
+mod listings;
 mod metrics;
 mod pacing;
 mod page;

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use silt_base::Key;
+use silt_base::{Key, Result};
 use tokio::sync::{Mutex as AsyncMutex, OnceCell, Semaphore};
 use tokio::time::Instant;
 
 use crate::joins::Joins;
+use crate::listings::Listings;
 use crate::profile::ReadProfile;
 use crate::timeline::TimelineCache;
 
@@ -22,6 +23,8 @@ const MISSES_EXPECTED_FOR: Duration = Duration::from_millis(100);
 /// A cache, with what the fills of its computes share.
 pub struct FilledCache {
     pub cache: TimelineCache,
+    /// The calls that raise its K.
+    pub listings: Listings<Option<Result<bool>>>,
     pub credit: Credit,
     /// Whether a compute has started since the cache was opened or emptied.
     pub is_wanted: AtomicBool,
@@ -57,6 +60,7 @@ impl FilledCache {
         let (profile, profile_loaded, profile_stored_at) = Default::default();
         Self {
             cache,
+            listings: Listings::default(),
             credit,
             is_wanted,
             small_relations,

@@ -1,10 +1,10 @@
 //! Lists the keys that changed between two LSNs, so that a reader can keep its copies of the rest.
 //!
-//! The answer may have keys too many, never too few. Memtables and directories give it, and blocks
-//! are read only for a run that has versions on both sides of an end.
+//! The answer may have keys too many, never too few. A compute's start waits for it, so its cost is
+//! bounded, however much was written: the more there is, the coarser it gets. It comes from a small
+//! layer's blocks, from a larger one's directory, from the bounds of further layers, or is every key.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use silt_base::{Error, Key, KeyRange, KeySet, Lsn, Result, planted};
@@ -15,11 +15,15 @@ use crate::format::{Directory, LayerRecord};
 use crate::storage::{Layer, Reuse};
 use crate::timeline::Core;
 
+/// If more layers have changed, every key has.
+const LAYERS_MAX: usize = 1 << 13;
 /// How many directories one answer loads. Of further layers it takes all keys between their bounds.
-const DIRECTORIES_MAX: usize = 512;
+const DIRECTORIES_MAX: usize = 32;
 const DIRECTORIES_AT_ONCE: usize = 16;
+/// Once an answer has listed so many keys, it looks into no further directory.
+const LISTED_KEYS_MAX: usize = 1 << 17;
 /// How much one answer decompresses. Beyond it, all keys of a layer are said to have changed.
-const SIFTED_BYTES_MAX: u64 = 256 << 20;
+const SIFTED_BYTES_MAX: u64 = 4 << 20;
 const BLOCKS_AT_ONCE: usize = 32;
 
 /// The LSNs after `after`, up to and including `upto`.
@@ -45,12 +49,12 @@ impl Core {
             .runs()
             .filter(|run| interval.overlaps(run.after, run.upto.max(snapshot.folded_upto)));
         let layers = runs.flat_map(|run| run.layers.iter().map(move |layer| (run, layer)));
-        let mut layers = Vec::from_iter(layers);
-        layers.retain(|(_, it)| it.record.newest > after || it.record.has_erasures);
+        let layers = layers.filter(|(_, it)| it.record.newest > after || it.record.has_erasures);
+        let mut layers = Vec::from_iter(layers.take(LAYERS_MAX + 1));
         // Before the first LSN that is kept, garbage collection drops an erasure together with the
         // versions that it hides. After it, every key that changed leaves a trace.
         let is_kept = snapshot.kept.keeps(after);
-        if !is_kept && !planted::is_on("changes-since-a-dropped-lsn") {
+        if layers.len() > LAYERS_MAX || !is_kept && !planted::is_on("changes-since-a-dropped-lsn") {
             return Ok(KeySet::all());
         }
 
@@ -58,46 +62,52 @@ impl Core {
         for memtable in snapshot.memtables().filter(|memtable| memtable.after < upto) {
             let contents = memtable.contents.read();
             if contents.written > after {
-                found.extend(contents.keys_written(after, upto).map(only));
-                found.extend(interval.erased(&contents.erasures));
+                let written = contents.keys_written(after, upto).map(only);
+                let changed = written.chain(interval.erased(&contents.erasures));
+                found.extend(changed.take(LISTED_KEYS_MAX + 1 - found.len()));
+            }
+            if found.len() > LISTED_KEYS_MAX {
+                return Ok(KeySet::all());
             }
         }
-        let (mut changed, mut budget) = (KeySet::default(), SIFTED_BYTES_MAX);
-        if layers.len() > DIRECTORIES_MAX {
-            layers.sort_by_key(|(_, layer)| Reverse(width(&layer.record)));
-            found.extend(layers.drain(DIRECTORIES_MAX..).map(|(_, layer)| layer.record.keys()));
-        }
-        let mut directories = VecDeque::new();
-        for (index, &(run, layer)) in layers.iter().enumerate() {
+        layers.sort_by_key(|(_, layer)| Reverse(width(&layer.record)));
+        let (mut listed, mut budget) = (0, SIFTED_BYTES_MAX);
+        for next in layers[..layers.len().min(DIRECTORIES_MAX)].chunks(DIRECTORIES_AT_ONCE) {
+            if found.len() >= LISTED_KEYS_MAX {
+                break;
+            }
             // A load may hold a lock that sifting needs, so none is left half done meanwhile.
-            if directories.is_empty() {
-                let load = |parts: &mut Parts| {
-                    let next = layers[index..].iter().take(DIRECTORIES_AT_ONCE);
-                    let loaded =
-                        next.filter_map(|(_, layer)| parts.directory(self, layer)).collect();
-                    parts.have_all().map(|()| loaded)
-                };
-                directories = Parts::new(&self.shared.cache).complete(load).await?;
-            }
-            let directory: Arc<Directory> = directories.pop_front().expect("it was loaded");
-            found.extend(interval.erased(&directory.erasures));
-            if found.len() > ranges_max {
-                changed = changed.union(found.drain(..)).widened(ranges_max);
-            }
-            if layer.record.newest <= after {
-                continue;
-            }
-            let is_inside = run.after >= after && layer.record.newest <= upto;
-            match budget.checked_sub(layer.record.raw_bytes).filter(|_| !is_inside) {
-                Some(left) => {
-                    budget = left;
-                    found.extend(self.sift(layer, &directory, interval).await?);
+            let load = |parts: &mut Parts| {
+                let loaded = next.iter().filter_map(|(_, layer)| parts.directory(self, layer));
+                let loaded = Vec::from_iter(loaded);
+                parts.have_all().map(|()| loaded)
+            };
+            let directories = Parts::new(&self.shared.cache).complete(load).await?;
+            assert_eq!(directories.len(), next.len());
+            for (&(run, layer), directory) in next.iter().zip(directories) {
+                if found.len() >= LISTED_KEYS_MAX {
+                    break;
                 }
-                None => found.extend((0..directory.key_count()).map(|it| only(directory.key(it)))),
+                listed += 1;
+                found.extend(interval.erased(&directory.erasures));
+                if layer.record.newest <= after {
+                    continue;
+                }
+                let is_inside = run.after >= after && layer.record.newest <= upto;
+                match budget.checked_sub(layer.record.raw_bytes).filter(|_| !is_inside) {
+                    Some(left) => {
+                        budget = left;
+                        found.extend(self.sift(layer, &directory, interval).await?);
+                    }
+                    None => {
+                        found.extend((0..directory.key_count()).map(|it| only(directory.key(it))));
+                    }
+                }
+                tokio::task::consume_budget().await;
             }
-            tokio::task::consume_budget().await;
         }
-        Ok(changed.union(found).widened(ranges_max))
+        found.extend(layers[listed..].iter().map(|(_, layer)| layer.record.keys()));
+        Ok(KeySet::from(found).widened(ranges_max))
     }
 
     /// The keys that have a version in `interval`, according to the blocks of `layer`.

@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use silt_base::{Change, ErrorKind, Key, Lsn, Retention};
-use silt_layers::{Owner, Timeline, scrub_image, scrub_timeline};
+use bytes::Bytes;
+use silt_base::{Change, ErrorKind, Key, KeySet, Lsn, Retention, Value};
+use silt_layers::{Owner, Timeline, Tuning, scrub_image, scrub_timeline};
 use tokio::time::Instant;
 
 use crate::support::*;
@@ -143,7 +144,38 @@ async fn a_bulk_write_of_very_many_layers_changes_only_its_own_keys() {
     let node = far_node(&world, 8);
     let changed = node.root(name(1)).await.changes(START, head, 100).await.unwrap();
     assert_eq!(changed.ranges(), [key(100)..=key(PAGES - 1), far..=far]);
-    assert!(!changed.contains(untouched) && requests(&node) < 600);
+    assert!(!changed.contains(untouched));
+    assert!(requests(&node) < 50, "it took {} requests", requests(&node));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_of_changes_reads_no_block_of_a_large_layer() {
+    let world = World::new().await;
+    let writer = world.node_with(0, |options| options.tuning = Tuning::default());
+    let (timeline, owner) = own(&writer).await;
+    let pages = (0..1000).map(|it| Change::Write(key(it), Value::Image(noise(it.into(), 8192))));
+    let after = append(&timeline, pages).await;
+    let changed = (0..1000).step_by(50).map(key);
+    let head = append(&timeline, changed.clone().map(|it| Change::Write(it, delta(1)))).await;
+    owner.upload().await.unwrap();
+
+    let node = far_node(&world, 8);
+    let listed = node.root(name(1)).await.changes(after, head, 1000).await.unwrap();
+    assert!(changed.into_iter().all(|key| listed.contains(key)));
+    assert!(requests(&node) < 20, "it took {} requests", requests(&node));
+}
+
+#[tokio::test(start_paused = true)]
+async fn too_many_changes_in_memory_are_not_listed() {
+    let (timeline, _owner) = own(&far_node(&World::new().await, 8)).await;
+    let write = |blocks: Range<u32>| {
+        let value = || Value::Image(Bytes::from_static(b"row"));
+        append(&timeline, blocks.map(move |it| Change::Write(key(2 * it), value())))
+    };
+    let (early, late) = (write(0..100_000).await, write(100_000..150_000).await);
+    let changes = async |upto| timeline.changes(START, upto, usize::MAX).await.unwrap();
+    assert_eq!(changes(early).await.ranges().len(), 100_000);
+    assert_eq!(changes(late).await.ranges(), KeySet::all().ranges());
 }
 
 #[tokio::test(start_paused = true)]
