@@ -12,7 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::mailbox::Mailboxes;
 use crate::wal::{SavedWrites, SentWrites, WalRate};
-use crate::{SessionSlot, TermTickets};
+use crate::{HoldState, SessionSlot, TermTickets};
 
 /// The most sessions that one compute has at once.
 pub const SESSIONS_MAX: usize = 4096;
@@ -83,6 +83,7 @@ pub struct Fields {
     /// From the library: how many pages the scratch file holds.
     pub scratch_pages: Padded<AtomicU32>,
     pub term: Padded<TermTickets>,
+    pub holds: Padded<HoldState>,
     pub sessions: [Padded<SessionSlot>; SESSIONS_MAX],
 }
 

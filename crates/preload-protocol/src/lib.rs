@@ -6,6 +6,7 @@
 
 mod control;
 pub mod descriptors;
+mod hold;
 pub mod mailbox;
 mod messages;
 mod session_slot;
@@ -13,6 +14,7 @@ mod term;
 pub mod wal;
 
 pub use control::{ControlBlock, SESSIONS_MAX, monotonic_nanos};
+pub use hold::{Hold, HoldState};
 pub use messages::*;
 pub use session_slot::{Cut, SessionSlot};
 pub use term::{TermTickets, Ticket};

@@ -19,6 +19,9 @@ pub struct SessionSlot {
     pub tls_position: AtomicU64,
     /// From the library: the TLS alert that is to end the session. Zero is `close_notify`.
     pub tls_alert: AtomicU8,
+    /// From the host: nonzero while the client is a forwarder that asks the acceptors itself, so
+    /// that the backend may send it a [`crate::Hold`]. The host clears it when the session ends.
+    pub takes_holds: AtomicU8,
 }
 
 /// The backend's bits of the state.

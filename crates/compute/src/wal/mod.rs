@@ -99,12 +99,18 @@ impl Wal {
         Lsn(self.appended.load(Acquire))
     }
 
+    /// Tells backends, for their `Hold`s, how far acceptors may have this compute's WAL.
+    fn announce_end(&self, end: Lsn) {
+        self.control.holds.wal_end.fetch_max(end.0, Release);
+    }
+
     /// Gives the writer the made-up checkpoint and what Postgres has written since. Until then
     /// Postgres's flushes return unsaved, so this must come before any session.
     pub fn release(&self) -> Result<()> {
         let mut held = self.held.lock();
         if let (Some(run), Some(writer)) = (held.take(), self.writer()) {
             let start = writer.end();
+            self.announce_end(self.end());
             if writer.append(run.freeze())? != self.end() {
                 return Err(Error::damaged(format_args!("no record ends at {start}")));
             }

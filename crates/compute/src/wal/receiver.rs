@@ -136,6 +136,7 @@ impl Receiver {
     /// Sends the gathered records to the acceptors.
     fn append(&mut self) -> Result<()> {
         let (run, end) = (std::mem::take(&mut self.gathered).freeze(), self.writes.end);
+        self.wal.announce_end(end);
         if self.wal.hold(&run, end)? {
             self.awaited_since = None;
             self.unsaved.push(self.writes, false);

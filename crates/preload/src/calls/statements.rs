@@ -19,8 +19,8 @@ pub unsafe fn follow() {
 unsafe extern "C" fn on_execution(query: *mut c_void, flags: c_int) {
     let start = || unsafe { NEXT_HOOK.wait()(query, flags) };
     let Some(compute) = COMPUTE.get() else { return start() };
-    compute.sessions.note(Event::Execution);
     let is_change = unsafe { statements::changes_rows(query) };
+    compute.sessions.begin_execution(&compute.files.host, is_change);
     if is_change {
         super::pace::before_statement(compute);
         unsafe { super::unlogged::before_write(compute) };

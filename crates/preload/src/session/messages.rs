@@ -5,6 +5,8 @@ const HEADER_BYTES: usize = 5;
 
 const QUERY: u8 = b'Q';
 const PARSE: u8 = b'P';
+const BIND: u8 = b'B';
+const EXECUTE: u8 = b'E';
 const SYNC: u8 = b'S';
 const TERMINATE: u8 = b'X';
 
@@ -13,6 +15,8 @@ const PARSE_COMPLETE: u8 = b'1';
 const BIND_COMPLETE: u8 = b'2';
 const CLOSE_COMPLETE: u8 = b'3';
 const NO_DATA: u8 = b'n';
+const PARAMETER_DESCRIPTION: u8 = b't';
+const ROW_DESCRIPTION: u8 = b'T';
 const COMMAND_COMPLETE: u8 = b'C';
 const PARAMETER_STATUS: u8 = b'S';
 const READY_FOR_QUERY: u8 = b'Z';
@@ -22,33 +26,53 @@ const WITHOUT_VALUES: [u8; 6] =
 /// The first words of statements whose success says nothing about the data, and of their tags.
 const TRANSACTION_CONTROL: [&str; 7] =
     ["BEGIN", "START", "COMMIT", "END", "ROLLBACK", "SAVEPOINT", "RELEASE"];
+/// The first words of statements that usually write.
+const WRITES: [&str; 10] = [
+    "INSERT", "UPDATE", "DELETE", "MERGE", "CREATE", "ALTER", "DROP", "TRUNCATE", "GRANT", "REVOKE",
+];
 
 /// What one read from the client holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Request {
     /// It has SQL, and all of that is transaction control.
     TransactionControl,
+    /// It runs a statement that usually writes.
+    Write,
+    /// It binds and runs a statement that was prepared earlier.
+    Prepared,
     Terminate,
     Other,
 }
 
 impl Request {
     pub fn of(mut bytes: &[u8]) -> Self {
-        let mut found = Self::Other;
+        let (mut found, mut is_bound, mut runs) = (None, false, false);
         while let Some((kind, body)) = take_message(&mut bytes) {
+            is_bound |= kind == BIND;
+            runs |= kind == QUERY || (kind == EXECUTE && is_bound);
             let sql = match kind {
-                TERMINATE => return Self::Terminate,
+                TERMINATE if matches!(found, None | Some(Self::TransactionControl)) => {
+                    return Self::Terminate;
+                }
                 QUERY => Some(body),
                 // The statement's name comes first.
                 PARSE => body.splitn(2, |&byte| byte == 0).nth(1),
                 _ => continue,
             };
-            if !sql.is_some_and(is_transaction_control) {
-                return Self::Other;
-            }
-            found = Self::TransactionControl;
+            found = Some(match (found, sql.unwrap_or_default()) {
+                (None, sql) if begins_with_any(sql, &WRITES) => Self::Write,
+                (None | Some(Self::TransactionControl), sql) if is_transaction_control(sql) => {
+                    Self::TransactionControl
+                }
+                _ => return Self::Other,
+            });
         }
-        if bytes.is_empty() { found } else { Self::Other }
+        match found {
+            _ if !bytes.is_empty() => Self::Other,
+            Some(Self::TransactionControl) => Self::TransactionControl,
+            _ if runs => found.unwrap_or(Self::Prepared),
+            _ => Self::Other,
+        }
     }
 }
 
@@ -105,11 +129,14 @@ fn body_length([_, length @ ..]: [u8; HEADER_BYTES]) -> usize {
 fn is_transaction_control(text: &[u8]) -> bool {
     let text = text.split(|&byte| byte == 0).next().unwrap_or_default().trim_ascii();
     let text = text.strip_suffix(b";").unwrap_or(text);
-    let mut words = text.split(u8::is_ascii_whitespace);
-    let first = words.next().unwrap_or_default();
-    TRANSACTION_CONTROL.iter().any(|word| first.eq_ignore_ascii_case(word.as_bytes()))
+    begins_with_any(text, &TRANSACTION_CONTROL)
         && !text.contains(&b';')
-        && !words.any(|word| word.eq_ignore_ascii_case(b"PREPARED"))
+        && !text.split(u8::is_ascii_whitespace).any(|word| word.eq_ignore_ascii_case(b"PREPARED"))
+}
+
+fn begins_with_any(text: &[u8], words: &[&str]) -> bool {
+    let first = text.trim_ascii_start().split(u8::is_ascii_whitespace).next().unwrap_or_default();
+    words.iter().any(|word| first.eq_ignore_ascii_case(word.as_bytes()))
 }
 
 /// What the bytes of one send say.
@@ -122,6 +149,8 @@ pub struct Outgoing {
     pub has_values: bool,
     /// Something follows the end of a statement, with no request in between.
     pub begins_another_statement: bool,
+    /// They end with `ReadyForQuery`. Postgres sends at once after each.
+    pub ends_reply: bool,
 }
 
 /// Finds the bounds of the messages that a backend sends.
@@ -157,6 +186,13 @@ impl Replies {
         self.is_between_messages() && self.last_kind == READY_FOR_QUERY
     }
 
+    /// Whether the last message has ended a reply, or has only answered the preparing of a statement.
+    pub fn is_at_rest(&self) -> bool {
+        let kinds =
+            [READY_FOR_QUERY, PARSE_COMPLETE, PARAMETER_DESCRIPTION, ROW_DESCRIPTION, NO_DATA];
+        self.is_between_messages() && kinds.contains(&self.last_kind)
+    }
+
     /// Looks at `bytes` before they are sent.
     pub fn preview(&self, bytes: &[u8]) -> Outgoing {
         let has_begun_values = !self.is_between_messages();
@@ -181,6 +217,7 @@ impl Replies {
             has_parsed,
             has_values: after.has_begun_values,
             begins_another_statement: after.has_begun_another,
+            ends_reply: after.has_ended_reply(),
         }
     }
 
@@ -295,8 +332,17 @@ mod tests {
         for script in ["Qbegin;.", "Pname.COMMIT... B E S", "Q_release_savepoint_s."] {
             assert_eq!(Request::of(&frames(script)), Request::TransactionControl, "{script}");
         }
-        for script in ["Qbegin_;table_t.", "Pa.table_t... Pb.begin... S", "B E S", "Qbeginning."] {
+        for script in ["Qbegin_;table_t.", "Pa.table_t... Pb.begin... S", "E S", "Qbeginning."] {
             assert_eq!(Request::of(&frames(script)), Request::Other, "{script}");
         }
+    }
+
+    #[test]
+    fn a_request_is_a_write_only_if_it_runs_one_statement_that_looks_so() {
+        let of = |script| Request::of(&frames(script));
+        assert_eq!(["Q_insert_into_t.", "Pa.UPDATE_t... B E S"].map(of), [Request::Write; 2]);
+        assert_eq!(of("B D E S"), Request::Prepared);
+        let others = ["Pa.update_t... D S", "Qbegin. Qdelete_from_t.", "Qdrop_t. Qcommit."];
+        assert_eq!(others.map(of), [Request::Other; 3]);
     }
 }

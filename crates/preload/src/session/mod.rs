@@ -4,6 +4,7 @@
 //! confirmed before it answers, and tells the host where its messages end.
 
 mod commits;
+mod holds;
 mod messages;
 mod pipeline;
 mod term;
@@ -19,16 +20,17 @@ use std::time::Duration;
 
 use rustix::io::{Errno, Result};
 use silt_preload_protocol::{
-    Connection, ControlBlock, MESSAGE_BYTES_MAX, NewSession, Request, SessionSlot, Ticket, decode,
-    descriptors, monotonic_nanos,
+    Connection, ControlBlock, Hold, MESSAGE_BYTES_MAX, NewSession, Request, SessionSlot, Ticket,
+    decode, descriptors, monotonic_nanos,
 };
 
 pub use self::commits::Commit;
 use self::commits::Commits;
+use self::holds::{Backstop, UnsentHold};
 use self::messages::Replies;
 use self::pipeline::Pipeline;
 pub use self::term::Event;
-use self::term::{TermGuard, Wait};
+use self::term::{Arrival, Departure, TermGuard, Wait};
 use self::tls::Tls;
 use crate::link::{Link, exit, lock};
 use crate::postgres::reminder;
@@ -63,6 +65,10 @@ struct Session {
     connection: Option<Connection>,
     replies: Replies,
     term: TermGuard,
+    backstop: Backstop,
+    unsent_hold: UnsentHold,
+    /// When the last bytes were read from the client.
+    received_at: u64,
     pipeline: Pipeline,
     commits: Commits,
     /// The compute's count as of the last read from the client, or write to it.
@@ -77,7 +83,7 @@ impl Session {
     }
 
     fn end_sending(&mut self) {
-        if self.replies.is_between_messages() {
+        if self.replies.is_between_messages() && self.unsent_hold.is_between_messages() {
             self.slot.end_message();
         }
         self.commits.note_sent(self.slot);
@@ -133,6 +139,9 @@ impl Sessions {
             connection,
             replies: Replies::default(),
             term: TermGuard::new(self.control.round_nanos_max.load(Relaxed)),
+            backstop: Backstop::new(self.control, slot),
+            unsent_hold: UnsentHold::default(),
+            received_at: 0,
             pipeline,
             commits: Commits::default(),
             worker_wakes: 0,
@@ -196,14 +205,42 @@ impl Sessions {
             session.slot.answered_at.store(0, Relaxed);
             session.replies.note_request();
             session.worker_wakes = self.control.term.worker_wakes();
-            let request = || messages::Request::of(&buffer[..length]);
-            if length > 0 && self.must_confirm(&mut session.term) && session.term.receive(request())
-            {
-                let now = monotonic_nanos();
-                session.term.note_asked(self.ask(link)?, now);
+            if length > 0 && self.must_confirm(&mut session.term) {
+                session.received_at = monotonic_nanos();
+                let arrival = Arrival {
+                    request: messages::Request::of(&buffer[..length]),
+                    is_in_transaction: is_in_transaction(),
+                    is_at_rest: session.replies.is_at_rest(),
+                    now: session.received_at,
+                };
+                if session.term.receive(arrival) {
+                    self.ask_beside_work(link, session)?;
+                }
             }
         }
         Ok(length)
+    }
+
+    /// The executor starts a statement, which may be one that changes rows.
+    pub fn begin_execution(&self, link: &Link, is_change: bool) {
+        if let Some(session) = lock(&self.current).as_mut() {
+            if session.term.wants_round_for(is_change) {
+                // If this fails, the reply asks again.
+                let _ = self.ask_beside_work(link, session);
+            }
+            session.term.note(Event::Execution, monotonic_nanos());
+        }
+    }
+
+    /// Asks for the request's round, unless a forwarder has, and the backstop needs no renewal.
+    fn ask_beside_work(&self, link: &Link, session: &mut Session) -> Result<()> {
+        let now = monotonic_nanos();
+        if !(session.backstop.is_fresh(now) && session.term.takes_forwarders_round()) {
+            let ticket = self.ask(link)?;
+            session.term.note_asked(ticket, now);
+            session.backstop.note_asked(ticket, now);
+        }
+        Ok(())
     }
 
     /// In a process without a session this does nothing.
@@ -213,6 +250,7 @@ impl Sessions {
             // The commit record was made after all that is held.
             if let Event::SavedCommit = event {
                 session.pipeline.wait = Wait::Nothing;
+                session.backstop.note_confirmed(session.received_at);
             }
         }
     }
@@ -241,17 +279,7 @@ impl Sessions {
         // The postmaster itself refuses a client for which it cannot fork.
         session.read_keys(&self.tls);
         if self.must_confirm(&mut session.term) {
-            // It may be another session's worker, which only costs a round.
-            let wakes = self.control.term.worker_wakes();
-            if std::mem::replace(&mut session.worker_wakes, wakes) != wakes {
-                session.term.note(Event::WorkerSleep, monotonic_nanos());
-            }
-            let reply = session.replies.preview(bytes);
-            let wait = session.term.before_send(reply, is_in_transaction(), monotonic_nanos());
-            if wait != Wait::Nothing {
-                session.pipeline.require(wait);
-                session.term.note_confirmed();
-            }
+            self.guard_reply(session, bytes);
         }
         let Session { pipeline, replies, .. } = session;
         let is_before_another = pipeline.has_further_request() && replies.would_end_reply(bytes);
@@ -260,7 +288,7 @@ impl Sessions {
             Ok(bytes.len())
         } else {
             self.begin_sending(link, session, &send)?;
-            self.tls.send(bytes, send)
+            session.unsent_hold.send_before(bytes, |it| self.tls.send(it, &send))
         };
         if let Some(key) = session.replies.follow(&bytes[..sent.unwrap_or(0)]) {
             drop(link.send(&Request::CancelKey(key)));
@@ -280,6 +308,31 @@ impl Sessions {
         sent
     }
 
+    /// Arranges for what `bytes` must wait for: a round of the compute's, or of the forwarder's.
+    fn guard_reply(&self, session: &mut Session, bytes: &[u8]) {
+        // It may be another session's worker, which only costs a round.
+        let wakes = self.control.term.worker_wakes();
+        if std::mem::replace(&mut session.worker_wakes, wakes) != wakes {
+            session.term.note(Event::WorkerSleep, monotonic_nanos());
+        }
+        let can_send_hold = session.replies.is_between_messages() && !session.pipeline.is_holding();
+        let departure = Departure {
+            is_in_transaction: is_in_transaction(),
+            hold_backed_since: session.backstop.confirmed_after().filter(|_| can_send_hold),
+            now: monotonic_nanos(),
+        };
+        let reply = session.replies.preview(bytes);
+        match session.term.before_send(reply, departure) {
+            Wait::Nothing => return,
+            Wait::Forwarder => session.unsent_hold.push(Hold {
+                wal_end: self.control.holds.wal_end.load(SeqCst),
+                commits_nothing: reply.ends_reply && !session.commits.is_unanswered(),
+            }),
+            wait => session.pipeline.require(wait),
+        }
+        session.term.note_confirmed();
+    }
+
     /// Sends the replies that are held, as far as the socket has room. The reminder sees to the rest,
     /// and Postgres learns of a broken socket by itself.
     pub fn send_held(&self, link: &Link, send: impl Fn(&[u8]) -> Result<usize>) {
@@ -297,7 +350,7 @@ impl Sessions {
         let Some(Session { pipeline, .. }) = current.as_mut() else { return false };
         match pipeline.wait {
             _ if !pipeline.is_holding() => false,
-            Wait::Nothing => true,
+            Wait::Nothing | Wait::Forwarder => true,
             Wait::Round(ticket) if self.control.term.wait(ticket, Duration::ZERO) => {
                 pipeline.wait = Wait::Nothing;
                 true
@@ -318,13 +371,17 @@ impl Sessions {
         send: impl Fn(&[u8]) -> Result<usize>,
     ) -> Result<()> {
         // This comes before a message is begun, so that the host can still say why it fails.
+        let asked_at = (session.pipeline.wait == Wait::NewRound).then(monotonic_nanos);
         self.confirm_term(link, session.pipeline.wait)?;
+        asked_at.inspect(|&it| session.backstop.note_confirmed(it));
         session.pipeline.wait = Wait::Nothing;
         if !session.slot.begin_sending() {
             return Err(Errno::PIPE);
         }
         if session.pipeline.is_holding() {
-            session.pipeline.send_held(|held| self.tls.send(held, &send))?;
+            let Session { pipeline, unsent_hold, .. } = session;
+            pipeline
+                .send_held(|held| unsent_hold.send_before(held, |it| self.tls.send(it, &send)))?;
             reminder::stop();
         }
         Ok(())
@@ -341,7 +398,7 @@ impl Sessions {
 
     fn confirm_term(&self, link: &Link, wait: Wait) -> Result<()> {
         let ticket = match wait {
-            Wait::Nothing => return Ok(()),
+            Wait::Nothing | Wait::Forwarder => return Ok(()),
             // The handler of SIGQUIT may also have interrupted a request to the host.
             _ if link.is_in_use() => return Err(Errno::PIPE),
             Wait::Round(ticket) => ticket,

@@ -5,6 +5,9 @@
 //! runs beside the work, and serves for one statement that does not sleep. The clock can only end
 //! its use sooner. Sequences and advisory locks are outside any snapshot, so what may come of them
 //! needs a round that is asked afterwards.
+//!
+//! A request arrives when it reaches the client's forwarder, if there is one. The forwarder asks
+//! that first round itself, and no other.
 
 use silt_preload_protocol::Ticket;
 
@@ -40,12 +43,35 @@ pub enum Wait {
     /// For the round that was last asked for, which no reply has waited for yet.
     Round(Ticket),
     NewRound,
+    /// The reply leaves at once, behind a `Hold`, and the forwarder waits for its own round.
+    Forwarder,
+}
+
+/// How things stand when bytes of a request are read.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub request: Request,
+    pub is_in_transaction: bool,
+    /// See `Replies::is_at_rest`.
+    pub is_at_rest: bool,
+    pub now: u64,
+}
+
+/// How things stand when bytes of a reply are to be sent.
+#[derive(Clone, Copy)]
+pub struct Departure {
+    pub is_in_transaction: bool,
+    /// If a `Hold` can be sent: a time after which the compute was confirmed by a round of its own.
+    pub hold_backed_since: Option<u64>,
+    pub now: u64,
 }
 
 #[derive(Clone, Copy, Default)]
 enum Proof {
     #[default]
     Missing,
+    /// The compute has not asked, but a round from the request's arrival would serve.
+    Unasked,
     Asked(Ticket),
     Confirmed,
     SavedCommit,
@@ -77,6 +103,15 @@ pub struct TermGuard {
     /// What has been received since the last send.
     request: Option<Request>,
     has_unannounced_commit: bool,
+    /// Whether anything has happened since the last reply ended.
+    has_worked: bool,
+    /// Nothing had when the last bytes were read. Otherwise they may have waited in the socket
+    /// meanwhile, and a forwarder's round would be older than what the reply tells.
+    was_idle: bool,
+    /// No transaction block was open when they were read.
+    may_commit_by_itself: bool,
+    /// Whether the session has ever saved a commit.
+    is_writing: bool,
     /// What the open transaction can take at any time, and what else this request may have.
     can_take: Taken,
     has_taken: Taken,
@@ -89,21 +124,49 @@ impl TermGuard {
 
     /// The next reply then needs a new round, whatever more of its request arrives first.
     pub fn reset(&mut self) {
-        *self = Self { request: Some(Request::Other), ..Self::new(self.proof_nanos_max) };
+        let request = Some(Request::Other);
+        *self = Self { request, has_worked: true, ..Self::new(self.proof_nanos_max) };
     }
 
-    /// Returns whether to ask now. Otherwise the reply asks, if it turns out to need a round.
-    pub fn receive(&mut self, request: Request) -> bool {
+    /// Returns whether to ask now. Otherwise the statement's start or its reply asks, if it turns
+    /// out to need a round.
+    pub fn receive(&mut self, arrival: Arrival) -> bool {
+        let Arrival { request, is_in_transaction, is_at_rest, now } = arrival;
+        let was_idle = is_at_rest && !self.has_worked;
         // More of a long request, such as the rows of `COPY`, would only outdate each round.
         let is_first = self.request.is_none();
         *self = Self {
+            proof: if was_idle { Proof::Unasked } else { Proof::Missing },
+            proof_at: now,
             may_be_bare: is_first,
             request: Some(request),
             has_unannounced_commit: self.has_unannounced_commit,
+            has_worked: self.has_worked,
+            was_idle,
+            may_commit_by_itself: !is_in_transaction,
+            is_writing: self.is_writing,
             can_take: self.can_take,
             ..Self::new(self.proof_nanos_max)
         };
-        is_first && request == Request::Other
+        let may_be_proved_by_commit = match request {
+            Request::TransactionControl | Request::Terminate => return false,
+            Request::Write => !is_in_transaction,
+            Request::Prepared => self.is_writing,
+            Request::Other => false,
+        };
+        is_first && !(may_be_proved_by_commit && was_idle)
+    }
+
+    /// Whether a forwarder's round can stand in for the one that [`Self::receive`] wants.
+    pub fn takes_forwarders_round(&self) -> bool {
+        self.was_idle
+    }
+
+    /// Whether to ask as the executor starts, before [`Event::Execution`] is noted.
+    pub fn wants_round_for(&self, is_change: bool) -> bool {
+        let will_commit = (is_change && self.may_commit_by_itself)
+            || self.request == Some(Request::TransactionControl);
+        matches!(self.proof, Proof::Unasked) && !self.has_executed && !will_commit
     }
 
     pub fn note_asked(&mut self, ticket: Ticket, now: u64) {
@@ -119,6 +182,7 @@ impl TermGuard {
             Event::Sleep | Event::SavedCommit | Event::UnsavedCommit => true,
             Event::Change | Event::SequenceCall | Event::LockCall => false,
         };
+        self.has_worked = true;
         if is_outdated {
             self.proof = Proof::Missing;
         }
@@ -136,7 +200,7 @@ impl TermGuard {
             Event::SavedCommit => {
                 (self.proof, self.proof_at) = (Proof::SavedCommit, now);
                 (self.has_executed, self.has_ended) = (true, true);
-                self.has_unannounced_commit = false;
+                (self.has_unannounced_commit, self.is_writing) = (false, true);
                 (self.can_take, self.has_taken) = (Taken::Nothing, Taken::Nothing);
             }
             Event::UnsavedCommit => {
@@ -146,27 +210,37 @@ impl TermGuard {
     }
 
     /// What `reply` waits for.
-    pub fn before_send(&mut self, reply: Outgoing, is_in_transaction: bool, now: u64) -> Wait {
+    pub fn before_send(&mut self, reply: Outgoing, departure: Departure) -> Wait {
+        let Departure { is_in_transaction, hold_backed_since, now } = departure;
+        self.has_worked &= !reply.ends_reply;
         // That a statement has parsed is data, unless it names nothing in the database.
         let is_control = self.request.take() == Some(Request::TransactionControl);
         let is_bare = std::mem::take(&mut self.may_be_bare)
             && reply.is_bare
             && (is_control || !reply.has_parsed);
-        let is_recent = now.saturating_sub(self.proof_at) <= self.proof_nanos_max;
+        let is_recent = |since: u64| now.saturating_sub(since) <= self.proof_nanos_max;
+        // This bounds how long a client that ignores each `Hold` can read a deposed compute.
+        let backstop = hold_backed_since.filter(|&since| self.was_idle && is_recent(since));
         let shows_taken = match self.has_taken.max(self.can_take) {
             Taken::Nothing => false,
             Taken::SequenceValue => reply.has_values,
             Taken::Lock => true,
         };
-        let holds = is_recent && !shows_taken && !(self.has_ended && is_in_transaction);
+        let holds =
+            is_recent(self.proof_at) && !shows_taken && !(self.has_ended && is_in_transaction);
         let wait = match self.proof {
             _ if self.has_unannounced_commit => Wait::NewRound,
             _ if is_bare => return Wait::Nothing,
             Proof::SavedCommit if holds => Wait::Nothing,
-            Proof::Confirmed if holds && !reply.begins_another_statement => Wait::Nothing,
-            Proof::Asked(ticket) if holds && !reply.begins_another_statement => Wait::Round(ticket),
+            _ if !holds || reply.begins_another_statement => Wait::NewRound,
+            Proof::Confirmed => Wait::Nothing,
+            Proof::Unasked | Proof::Asked(_) if backstop.is_some() => Wait::Forwarder,
+            Proof::Asked(ticket) => Wait::Round(ticket),
             _ => Wait::NewRound,
         };
+        if let (Wait::Forwarder, Some(since)) = (wait, backstop) {
+            self.proof_at = self.proof_at.min(since);
+        }
         if wait == Wait::NewRound {
             self.proof_at = now;
             (self.has_executed, self.has_ended) = (true, !is_in_transaction);
@@ -184,107 +258,4 @@ impl TermGuard {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::Event::*;
-    use super::*;
-
-    const DATA: Outgoing = Outgoing {
-        is_bare: false,
-        has_parsed: false,
-        has_values: true,
-        begins_another_statement: false,
-    };
-    const BARE: Outgoing = Outgoing { is_bare: true, has_values: false, ..DATA };
-
-    fn after(events: &[Event]) -> TermGuard {
-        let mut guard = TermGuard::new(100_000_000);
-        assert!(guard.receive(Request::Other));
-        guard.note_asked(Ticket::default(), 0);
-        events.iter().for_each(|&event| guard.note(event, 0));
-        guard
-    }
-
-    #[test]
-    fn a_round_serves_for_one_statement_that_does_not_sleep() {
-        let wait = |events, reply, is_open| after(events).before_send(reply, is_open, 0);
-        assert_eq!(wait(&[Execution, TransactionEnd], DATA, false), Wait::Round(Ticket::default()));
-        assert_eq!(wait(&[Execution, Execution], DATA, true), Wait::NewRound);
-        assert_eq!(wait(&[Execution, Sleep], DATA, true), Wait::NewRound);
-        assert_eq!(wait(&[Execution, WorkerSleep], DATA, true), Wait::NewRound);
-        assert_eq!(wait(&[TransactionEnd, Execution], DATA, false), Wait::NewRound);
-        assert_eq!(wait(&[TransactionEnd, TransactionEnd], DATA, false), Wait::NewRound);
-        assert_eq!(wait(&[TransactionEnd], DATA, true), Wait::NewRound);
-        let second = Outgoing { begins_another_statement: true, ..DATA };
-        assert_eq!(wait(&[], second, true), Wait::NewRound);
-    }
-
-    #[test]
-    fn a_lock_or_a_sequences_value_needs_a_later_round() {
-        let wait = |events, reply, is_open| after(events).before_send(reply, is_open, 0);
-        let tag = Outgoing { has_values: false, ..DATA };
-        assert_eq!(wait(&[LockCall, TransactionEnd], tag, false), Wait::NewRound);
-        assert_eq!(wait(&[Change], DATA, true), Wait::NewRound);
-        assert_eq!(wait(&[Change], tag, true), Wait::Round(Ticket::default()));
-        assert_eq!(wait(&[Change, LockCall, SavedCommit], DATA, false), Wait::Nothing);
-
-        let next_request = |events| {
-            let mut guard = after(events);
-            guard.before_send(DATA, true, 0);
-            guard.receive(Request::Other);
-            guard.note_asked(Ticket::default(), 0);
-            guard.before_send(DATA, true, 0)
-        };
-        assert_eq!(next_request(&[SequenceCall]), Wait::NewRound);
-        assert_eq!(next_request(&[Change]), Wait::Round(Ticket::default()));
-        assert_eq!(next_request(&[LockCall, TransactionEnd]), Wait::Round(Ticket::default()));
-    }
-
-    #[test]
-    fn a_saved_commit_is_proof_for_what_came_before_it() {
-        let wait = |events, reply, is_open| after(events).before_send(reply, is_open, 0);
-        assert_eq!(wait(&[Execution, Sleep, Execution, SavedCommit], DATA, false), Wait::Nothing);
-        assert_eq!(wait(&[SavedCommit, WorkerSleep], DATA, false), Wait::Nothing);
-        assert_eq!(wait(&[SavedCommit], DATA, true), Wait::NewRound);
-        assert_eq!(wait(&[SavedCommit, TransactionEnd], DATA, false), Wait::NewRound);
-        assert_eq!(wait(&[SavedCommit, UnsavedCommit], BARE, false), Wait::NewRound);
-    }
-
-    #[test]
-    fn a_reply_is_bare_only_if_nothing_else_was_done_or_left_unsent() {
-        assert_eq!(after(&[TransactionEnd]).before_send(BARE, false, 0), Wait::Nothing);
-        assert_eq!(after(&[Sleep]).before_send(BARE, false, 0), Wait::NewRound);
-        let parsed = Outgoing { has_parsed: true, ..BARE };
-        assert_ne!(after(&[]).before_send(parsed, true, 0), Wait::Nothing);
-        let mut guard = after(&[UnsavedCommit]);
-        assert!(!guard.receive(Request::TransactionControl));
-        assert_eq!(guard.before_send(BARE, true, 0), Wait::NewRound);
-    }
-
-    #[test]
-    fn a_long_result_asks_again_only_when_its_round_is_old() {
-        let mut guard = after(&[Execution]);
-        let waits = [0, 100, 101, 201, 202].map(|milliseconds| {
-            let wait = guard.before_send(DATA, true, milliseconds * 1_000_000);
-            guard.note_confirmed();
-            wait
-        });
-        let first = Wait::Round(Ticket::default());
-        assert_eq!(waits, [first, Wait::Nothing, Wait::NewRound, Wait::Nothing, Wait::NewRound]);
-    }
-
-    #[test]
-    fn a_request_that_arrived_under_a_lease_is_not_answered_on_an_earlier_round() {
-        let mut guard = after(&[]);
-        guard.before_send(DATA, true, 0);
-        guard.note_confirmed();
-        guard.reset();
-        assert_eq!(guard.before_send(DATA, true, 0), Wait::NewRound);
-    }
-
-    #[test]
-    fn no_round_serves_for_bytes_that_arrived_after_it() {
-        let mut guard = after(&[]);
-        assert!(!guard.receive(Request::Other));
-        assert_eq!(guard.before_send(DATA, true, 0), Wait::NewRound);
-    }
-}
+mod tests;
