@@ -11,7 +11,7 @@
 #
 #   --control HOSTS      each runs a controller and a member of etcd
 #   --acceptors HOSTS
-#   --pageservers HOSTS
+#   --pageservers HOSTS  with LAYOUT=together, those of --compute run the page servers instead
 #   --compute HOSTS      each runs a compute host and a gateway; the first also runs stock Postgres,
 #                        which takes up to 4 GB of memory
 #   --stock-processors N     how many of that machine's processors only stock Postgres uses [a fifth]
@@ -52,7 +52,12 @@ while [[ ${1:-} == --* ]]; do
   option[${1#--}]=${2:?$1 needs a value}
   shift 2
 done
-for name in control acceptors pageservers compute objects secrets; do
+case ${LAYOUT:-separate} in
+together) option[pageservers]=${option[compute]:-} ;;
+separate) ;;
+*) fail "LAYOUT is separate or together, not $LAYOUT." ;;
+esac
+for name in control acceptors compute pageservers objects secrets; do
   [ -n "${option[$name]:-}" ] || fail "--$name is missing. The top of this file explains it."
 done
 secrets=$(realpath -m "${option[secrets]}") data=$(realpath -m "${option[data]}")

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Turns this machine into several that are a real round trip apart. Run it as root.
 #
-#   far.sh [OPTION…] bench ARGUMENT…   starts a cluster on 14 hosts, runs `silt bench ARGUMENT…` on
-#                                      the last, prints the report and takes everything down
+#   far.sh [OPTION…] bench ARGUMENT…   starts a cluster, runs `silt bench ARGUMENT…` on its host
+#                                      `client`, prints the report and takes everything down
 #   far.sh [OPTION…] cluster           starts the same cluster and leaves it up
 #   far.sh [OPTION…] up HOST[:MS]…     only makes hosts; MS is the round trip to that one
 #   far.sh run HOST COMMAND…           runs a command on a host, where the others' names resolve
@@ -20,9 +20,10 @@
 #
 # The cluster's hosts are control1-3, acceptor1-3, pages1-3, compute1-3, objects and client. They are
 # network namespaces with no route out, and share this machine's processors, memory, disk and clock.
+# With LAYOUT=together there are no pages1-3, and each of compute1-3 also runs a page server.
 # HOW is kill, freeze, cut or slow. The last two hit a whole host: it loses every packet, or its round
 # trips take 100 ms longer. WHAT is acceptor, pageserver, controller, compute, gateway, etcd-leader,
-# s3, or zone: the four hosts with the number of etcd's leader. A frozen zone is also cut off.
+# s3, or zone: the hosts with the number of etcd's leader. A frozen zone is also cut off.
 # FAR_DIR holds their files [/var/tmp/silt-far]; give each network that runs at once its own.
 # The cluster is bench-cluster.sh's, so SILT, BENCH and the SILT_* settings are passed on to that.
 set -euo pipefail
@@ -30,7 +31,10 @@ set -euo pipefail
 self=$(realpath "$0")
 dir=$(realpath -m "${FAR_DIR:-/var/tmp/silt-far}")
 BENCH_CLUSTER=${BENCH_CLUSTER:-$(dirname "$self")/bench-cluster.sh}
-NODES=(control{1..3} acceptor{1..3} pages{1..3} compute{1..3})
+KINDS=(control acceptor pages compute) PAGES=pages
+[ "${LAYOUT:-}" != together ] || KINDS=(control acceptor compute) PAGES=compute
+NODES=()
+for kind in "${KINDS[@]}"; do NODES+=("$kind"{1..3}); done
 
 fail() {
   echo "$*" >&2
@@ -182,12 +186,12 @@ strike() {
   [ -n "$leader" ] || fail "etcd has no leader."
   case $what in
   acceptor) hosts=(acceptor2) ;;
-  pageserver) hosts=(pages2) ;;
+  pageserver) hosts=("${PAGES}2") ;;
   controller) hosts=("control$((leader == 1 ? 2 : 1))") ;;
   compute | gateway) hosts=(compute2) ;;
   etcd-leader) hosts=("control$leader") program='^etcd ' ;;
   s3) hosts=(objects) program='test-s3 ' ;;
-  zone) hosts=({control,acceptor,pages,compute}"$leader") program='^etcd | serve ' ;;
+  zone) hosts=("${KINDS[@]/%/$leader}") program='^etcd | serve ' ;;
   *) fail "There is no fault $1. The top of this file lists them." ;;
   esac
   for host in "${hosts[@]}"; do

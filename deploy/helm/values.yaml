@@ -25,6 +25,11 @@ secrets:
 # Of the services for users: the API and the gateways.
 serviceType: ClusterIP
 
+# With "together", each compute host's machine also gets a page server, so that forks' page reads
+# cross no network. That puts object storage's credentials on machines that run tenants' code.
+# Page servers then take `replicas`, `nodeSelector` and `tolerations` from the role `compute`.
+layout: separate
+
 # In each role, `env` takes the variables that `silt serve ROLE --help` lists. A role also takes
 # `resources`, `nodeSelector` and `tolerations`, and one with a disk `storageClass`.
 roles:

@@ -247,6 +247,7 @@ impl Requests {
         } else {
             self.misses.add(waited);
             METRICS.miss_seconds.observe(waited.time().as_secs_f64());
+            METRICS.distant_misses.inc_by((!self.storage.client.is_near()).into());
             METRICS.miss_object_requests.inc_by(waited.object_requests);
         }
         answer

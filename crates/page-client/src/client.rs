@@ -27,6 +27,7 @@ pub struct PageClient {
     form: Form,
     shards: Arc<[Arc<ShardRoute>]>,
     deadline: Duration,
+    near: Arc<[NodeName]>,
 }
 
 impl PageClient {
@@ -54,6 +55,7 @@ impl PageClient {
             form: Form::Value { caller_caches: false },
             shards: shards.collect(),
             deadline: DEFAULT_DEADLINE,
+            near: Arc::default(),
         };
         client.set_routes(routes);
         client
@@ -86,12 +88,24 @@ impl PageClient {
         }
     }
 
-    /// Reads each shard from its stand-in, if it has one, for about as long as a brief branch lives.
-    /// One that lives longer returns to the owner, which has to ingest its log anyway.
+    /// Reads each shard from its stand-in, if it has one. A branch that has outlived a brief one, and
+    /// reads what it has written itself, returns to the owner, which has to ingest that WAL anyway.
     pub fn begin_with(&self, stand_ins: &[Option<NodeName>]) {
+        let fork = self.lineage.timeline.start;
         for (shard, stand_in) in self.shards.iter().zip(stand_ins) {
-            stand_in.inspect(|&server| shard.failover_target_for(server, STAND_IN_SERVES));
+            stand_in.inspect(|&server| shard.stand_in(server, STAND_IN_SERVES, fork));
         }
+    }
+
+    /// The same client, which knows that `servers` are on its own machine.
+    #[must_use]
+    pub fn beside(&self, servers: &[NodeName]) -> Self {
+        Self { near: servers.into(), ..self.clone() }
+    }
+
+    /// Whether it now reads every shard from its own machine.
+    pub fn is_near(&self) -> bool {
+        self.shards.iter().all(|it| it.first_server().is_some_and(|it| self.near.contains(&it)))
     }
 
     /// Starts the handshakes, which take three round trips, ahead of the first read.

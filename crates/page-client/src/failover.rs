@@ -40,10 +40,12 @@ pub(crate) struct ShardRoute {
     failover_target: Mutex<Option<FailoverTarget>>,
 }
 
-/// A server that is asked first because the owner let a request down, or is busy.
+/// A server that is asked first because the owner let a request down, is busy, or is further away.
 struct FailoverTarget {
     server: NodeName,
     next_return: Instant,
+    /// A request up to this LSN is no reason to try the owner.
+    serves_through: Option<Lsn>,
 }
 
 /// The last error of each server that has failed a request.
@@ -67,10 +69,11 @@ impl ShardRoute {
         }
     }
 
-    /// Asks `server` first, and leaves the owner alone for `time` unless `server` fails.
-    pub fn failover_target_for(&self, server: NodeName, time: Duration) {
-        *self.failover_target.lock() =
-            Some(FailoverTarget { server, next_return: Instant::now() + time });
+    /// Asks `server` first, which need not be in the route. Unless it fails, the owner is left alone
+    /// for `time`, and after that until a request needs more than `through`.
+    pub fn stand_in(&self, server: NodeName, time: Duration, through: Lsn) {
+        let (next_return, serves_through) = (Instant::now() + time, Some(through));
+        *self.failover_target.lock() = Some(FailoverTarget { server, next_return, serves_through });
     }
 
     pub fn connect_early(&self) {
@@ -79,10 +82,16 @@ impl ShardRoute {
         }
     }
 
-    /// The server that would be asked first, for a call that is not worth a failover.
+    /// The server that would be asked first.
+    pub fn first_server(&self) -> Option<NodeName> {
+        self.candidates(self.order.borrow().clone()).first().copied()
+    }
+
+    /// The same, for a call that is not worth a failover.
     pub fn first_choice(&self) -> Result<(Client, Subject)> {
-        let first = self.candidates(self.order.borrow().clone()).first().copied();
-        let first = first.ok_or_else(|| Error::unavailable("the shard has no page server"))?;
+        let first = self
+            .first_server()
+            .ok_or_else(|| Error::unavailable("the shard has no page server"))?;
         Ok((self.servers.client(first), self.subject.clone()))
     }
 
@@ -119,6 +128,8 @@ impl ShardRoute {
     fn candidates(&self, mut order: Vec<NodeName>) -> Vec<NodeName> {
         let failover_target =
             self.failover_target.lock().as_ref().map(|failover_target| failover_target.server);
+        let outsider = failover_target.filter(|server| !order.contains(server));
+        order.extend(outsider);
         order.sort_by_key(|&server| {
             (self.servers.is_overdue(server), Some(server) != failover_target)
         });
@@ -226,9 +237,14 @@ impl ShardRoute {
             return;
         };
         let next_return = Instant::now() + RETURN_INTERVAL;
-        let failover_target = failover_target.get_or_insert(FailoverTarget { server, next_return });
-        failover_target.server = server;
-        if failover_target.next_return > Instant::now() {
+        let new = FailoverTarget { server, next_return, serves_through: None };
+        let failover_target = failover_target.get_or_insert(new);
+        if failover_target.server != server {
+            (failover_target.server, failover_target.serves_through) = (server, None);
+        }
+        if failover_target.next_return > Instant::now()
+            || failover_target.serves_through >= Some(request.needs())
+        {
             return;
         }
         failover_target.next_return = next_return;

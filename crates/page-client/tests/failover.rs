@@ -344,6 +344,19 @@ async fn a_stand_in_spares_the_owner_until_it_fails() {
 }
 
 #[tokio::test]
+async fn a_stand_in_need_not_be_in_the_route() {
+    let rig = rig(&[Mood::Healthy, Mood::Healthy], 1);
+    let client = rig.client.beside(&rig.names[1..]);
+    client.set_routes(vec![vec![rig.names[0]]]);
+    client.begin_with(&[Some(rig.names[1])]);
+    read_one(client.clone()).await.unwrap();
+    assert!(rig.servers[1].reads.load(SeqCst) == 1 && client.is_near());
+    rig.servers[1].mood.send_replace(Mood::Failing(ErrorKind::Unavailable));
+    read_one(client.clone()).await.unwrap();
+    assert!(!client.is_near());
+}
+
+#[tokio::test]
 async fn an_owner_that_is_ingesting_is_waited_for() {
     let rig = rig(&[Mood::Ingesting, Mood::Healthy], 1);
     let read = tokio::spawn(read_one(rig.client.clone()));

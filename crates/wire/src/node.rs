@@ -39,6 +39,9 @@ pub struct NodeOptions {
     /// The host name or address by which others reach this machine [default: that of --listen]
     #[arg(long, env = "SILT_ADVERTISE")]
     pub advertise: Option<String>,
+    /// A name that the nodes of one machine share, if their --advertise differs [default: that]
+    #[arg(long, env = "SILT_MACHINE")]
+    pub machine: Option<String>,
     /// The failure zone; a timeline's acceptors are placed in different ones
     #[arg(long, env = "SILT_ZONE")]
     pub zone: Option<String>,
@@ -61,6 +64,7 @@ impl NodeOptions {
             dir,
             listen: SocketAddr::from(([127, 0, 0, 1], 0)),
             advertise: None,
+            machine: None,
             zone: None,
             controllers: Vec::new(),
             object_store: None,
@@ -238,7 +242,8 @@ impl Node {
 
     pub fn status(&self) -> NodeStatus {
         let status = self.0.status.lock().clone();
-        NodeStatus { symptoms: self.health().symptoms(), ..status }
+        let machine = self.options().machine.clone().filter(|name| !name.is_empty());
+        NodeStatus { symptoms: self.health().symptoms(), machine, ..status }
     }
 
     /// Changes what heartbeats say of this node.

@@ -6,6 +6,11 @@ app.kubernetes.io/instance: {{ .root.Release.Name | quote }}
 app.kubernetes.io/component: {{ .role }}
 {{- end }}
 
+{{/* The role whose values say how many pods there are, and on which machines. */}}
+{{- define "silt.placedAs" -}}
+{{- and (eq .role "pageserver") (eq .root.Values.layout "together") | ternary "compute" .role }}
+{{- end }}
+
 {{/* The variables that the chart sets, as a mapping. An acceptor's dictionary also has `zone`. */}}
 {{- define "silt.settings" -}}
 {{- $values := .root.Values }}

@@ -2,7 +2,8 @@
 {{- define "silt.pod" -}}
 {{- $values := .root.Values }}
 {{- $own := get $values.roles .role }}
-{{- $nodeSelector := deepCopy ($own.nodeSelector | default dict) }}
+{{- $placed := get $values.roles (include "silt.placedAs" .) }}
+{{- $nodeSelector := deepCopy ($placed.nodeSelector | default dict) }}
 {{- with .zone }}
 {{- $_ := set $nodeSelector "topology.kubernetes.io/zone" . }}
 {{- end -}}
@@ -13,7 +14,24 @@ enableServiceLinks: false
 terminationGracePeriodSeconds: 2460
 imagePullSecrets: {{ toJson $values.imagePullSecrets }}
 nodeSelector: {{ toJson $nodeSelector }}
-tolerations: {{ toJson ($own.tolerations | default list) }}
+tolerations: {{ toJson ($placed.tolerations | default list) }}
+{{- if and (eq $values.layout "together") (has .role (list "compute" "pageserver")) }}
+affinity:
+  podAntiAffinity:
+    requiredDuringSchedulingIgnoredDuringExecution:
+      - topologyKey: kubernetes.io/hostname
+        labelSelector:
+          matchLabels: {{- include "silt.labels" . | nindent 12 }}
+  # Only preferred: a pod must still start if its volume is in another zone than its partner's.
+  podAffinity:
+    preferredDuringSchedulingIgnoredDuringExecution:
+      - weight: 100
+        podAffinityTerm:
+          topologyKey: kubernetes.io/hostname
+          labelSelector:
+            {{- $partner := eq .role "compute" | ternary "pageserver" "compute" }}
+            matchLabels: {{- include "silt.labels" (dict "root" .root "role" $partner) | nindent 14 }}
+{{- end }}
 topologySpreadConstraints:
   - topologyKey: topology.kubernetes.io/zone
     maxSkew: 1
@@ -44,6 +62,8 @@ containers:
     env:
       - name: SILT_NODE_NAME
         valueFrom: {fieldRef: {fieldPath: metadata.name}}
+      - name: SILT_MACHINE
+        valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
       {{- range $name, $value := mergeOverwrite (include "silt.settings" . | fromYaml) $own.env }}
       - name: {{ $name | quote }}
         {{- /* Helm would print a large number with an exponent. */}}

@@ -7,6 +7,9 @@
 {{- if not .Values.roles.acceptor.disk }}
 {{- fail "set roles.acceptor.disk: without a volume, acceptors would lose commits" }}
 {{- end }}
+{{- if not (has .Values.layout (list "separate" "together")) }}
+{{- fail "layout is separate or together" }}
+{{- end }}
 
 {{- /* A pod cannot learn its node's zone, so each zone's acceptors are a set of their own. */}}
 {{- $sets := dict }}
@@ -26,7 +29,7 @@ metadata:
   name: {{ $.Release.Name }}-{{ $name }}
 spec:
   serviceName: {{ $.Release.Name }}-nodes
-  replicas: {{ int $own.replicas }}
+  replicas: {{ int (get $.Values.roles (include "silt.placedAs" $set)).replicas }}
   # An acceptor may need its peers to become ready.
   podManagementPolicy: Parallel
   # Only `silt upgrade wait` knows when the next node may restart.

@@ -239,5 +239,5 @@ fn page_client(spec: &ComputeSpec, host: &HostServices, dialer: &Dialer) -> Page
     let client = PageClient::for_compute(servers, spec.lineage.clone(), spec.routes.clone());
     client.begin_with(&spec.stand_ins);
     client.connect_early();
-    client.with_deadline(host.options.read_timeout)
+    client.beside(&spec.near_servers).with_deadline(host.options.read_timeout)
 }

@@ -2,7 +2,10 @@
 //!
 //! A fork goes where its tenant's pages are. Each tenant ranks the hosts in an order of its own, and
 //! takes the first that has not much more to do than the rest (rendezvous hashing with bounded
-//! load). So a quiet tenant stays on one host, and a popular one spreads over the next few.
+//! load). So a quiet tenant stays on one host, and a popular one spreads over the next few. Hosts on
+//! the machines of the tenant's page servers come first in that order.
+//!
+//! All of this is a function of what a controller has in memory, so it can be guessed before a commit.
 //!
 //! A first branch shares no pages, so it goes beside its client's gateway, which spares every query
 //! a round trip.
@@ -10,6 +13,7 @@
 use silt_base::{Error, NodeName, PostgresVersion, Result, TenantId};
 use silt_wire::Role;
 
+use super::placement::{self, ROUTE_LENGTH};
 use super::roster::{Health, Known, Roster};
 
 /// How much more than the lightest host another may carry, and still be chosen.
@@ -56,8 +60,8 @@ pub fn host<'a>(roster: &'a Roster, hints: PlacementHints) -> Result<&'a Known> 
         node.status.busy_percent >= CROWDED_PERCENT && node.is_overworked_among(&hosts)
     };
     let best = if let Some(tenant) = hints.fork_of {
-        let light = within(SLACK_FOR_PAGES, &hosts).into_iter();
-        light.min_by_key(|node| (is_crowded(node), node.rank_for(tenant.0)))
+        let (light, rank) = (within(SLACK_FOR_PAGES, &hosts), order_of_forks(roster, tenant));
+        light.into_iter().min_by_key(|node| (is_crowded(node), rank(node)))
     } else {
         let machine = gateway.and_then(Known::machine);
         let mut near = within(SLACK_FOR_GATEWAY, &hosts);
@@ -66,6 +70,22 @@ pub fn host<'a>(roster: &'a Roster, hints: PlacementHints) -> Result<&'a Known> 
         light.iter().copied().min_by_key(|node| (node.is_overworked_among(&light), node.load()))
     };
     best.ok_or_else(|| Error::busy("every compute host is full; retry later"))
+}
+
+/// Ranks the hosts for a tenant's forks, the best first.
+///
+/// A miss takes under half as long if it stays on its machine. After the owner's machine comes that
+/// of the next server in the shard's route, which has a large shard already, and is its next owner.
+fn order_of_forks(roster: &Roster, tenant: TenantId) -> impl Fn(&Known) -> (usize, u128) {
+    let route = |&owner| placement::route(roster, tenant, owner);
+    let routes = Vec::from_iter(roster.owners_of(tenant).iter().map(route));
+    move |host| {
+        let is_beside = |server: &NodeName| {
+            roster.get(*server).is_some_and(|it| it.takes_work() && it.shares_machine_with(host))
+        };
+        let place = |route: &Vec<_>| route.iter().position(is_beside).unwrap_or(ROUTE_LENGTH);
+        (routes.iter().map(place).sum(), host.rank_for(tenant.0))
+    }
 }
 
 /// Whether [`host`] has failed with `error` only because a host had not finished starting.
@@ -83,7 +103,8 @@ fn none_is_up() -> Error {
 /// The host of a tenant's forks while no host is busy.
 pub fn home(roster: &Roster, tenant: TenantId) -> Option<NodeName> {
     let hosts = roster.of(Role::Compute).filter(|node| node.takes_work());
-    Some(hosts.min_by_key(|node| (node.is_overdue(), node.rank_for(tenant.0)))?.row.name)
+    let rank = order_of_forks(roster, tenant);
+    Some(hosts.min_by_key(|node| (node.is_overdue(), rank(node)))?.row.name)
 }
 
 /// The gateways for a URL to name: the same for one `id`, as long as those answer and take work. The
@@ -159,11 +180,13 @@ fn within<'a>(slack: Slack, hosts: &[&'a Known]) -> Vec<&'a Known> {
 
 #[cfg(test)]
 mod tests {
-    use silt_base::ErrorKind;
+    use silt_api::Timestamp;
+    use silt_base::{ErrorKind, Generation};
     use silt_wire::health::{Check, Symptom};
 
     use super::*;
     use crate::cluster::roster::tests::{hear, name, roster_of};
+    use crate::rows::{Owner, Owners};
 
     fn chosen(roster: &Roster, hints: PlacementHints) -> NodeName {
         host(roster, hints).unwrap().row.name
@@ -220,6 +243,33 @@ mod tests {
         for (load, busy_percent, stays) in [(26, 60, true), (27, 0, false), (16, 80, false)] {
             report(&mut roster, liked, load, busy_percent);
             assert_eq!(chosen(&roster, fork) == liked, stays, "{load} at {busy_percent}%");
+        }
+    }
+
+    #[test]
+    fn forks_go_beside_their_shard_s_owner_then_beside_its_standby_and_no_host_gets_all() {
+        let machines = ["a", "b", "c", "d", "e", "f"];
+        let mut roster = roster_of(Role::Compute, &[]);
+        for machine in machines {
+            report(&mut roster, name(machine), 0, 0);
+            hear(&mut roster, Role::PageServer, &format!("{machine}-pages"), |node| {
+                node.status.machine = Some(machine.into());
+            });
+        }
+        for owner in machines.map(|machine| name(&format!("{machine}-pages"))) {
+            let tenant = TenantId::generate();
+            let hints = PlacementHints { fork_of: Some(tenant), ..PlacementHints::default() };
+            let shard = Owner { node: owner, generation: Generation(1), since: Timestamp(0) };
+            roster.note_owners(&Owners { tenant, shards: vec![shard] });
+            let placed = [(); 21].map(|()| {
+                let chosen = chosen(&roster, hints);
+                roster.count_placed(chosen);
+                name(&format!("{chosen}-pages"))
+            });
+            let route = placement::route(&roster, tenant, owner);
+            assert_eq!(placed[..], *route.iter().flat_map(|it| [*it; 7]).collect::<Vec<_>>());
+            assert_eq!(format!("{}-pages", home(&roster, tenant).unwrap()), owner.as_str());
+            machines.into_iter().for_each(|host| report(&mut roster, name(host), 0, 0));
         }
     }
 

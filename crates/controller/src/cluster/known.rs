@@ -209,9 +209,14 @@ impl Known {
         (id ^ seed).wrapping_mul(id | 1)
     }
 
-    /// The name by which others reach its machine.
+    /// The name that it has given its machine, or else the one by which others reach that.
     pub fn machine(&self) -> Option<&str> {
-        self.row.address.rsplit_once(':').map(|(machine, _port)| machine)
+        let advertised = || self.row.address.rsplit_once(':').map(|(machine, _port)| machine);
+        self.status.machine.as_deref().or_else(advertised)
+    }
+
+    pub fn shares_machine_with(&self, other: &Self) -> bool {
+        self.machine().is_some() && self.machine() == other.machine()
     }
 
     /// Whether its work should go to others.

@@ -16,7 +16,7 @@ use crate::rows::Owner;
 /// The acceptors of one timeline.
 pub const MEMBERS: usize = 3;
 /// The page servers that a compute is told of for each shard.
-const ROUTE_LENGTH: usize = 3;
+pub const ROUTE_LENGTH: usize = 3;
 /// A shard leaves for a newer page server only if its owner carries twice as much and this more.
 const IMBALANCE_MIN: u64 = 8;
 

@@ -20,6 +20,10 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const STANDBY_INTERVAL: Duration = Duration::from_secs(10);
 const STANDBYS_REMEMBERED: usize = 4096;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A stand-in that takes longer to reach a fork's LSN is not ready.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+/// A busy primary's latest upload is often still on its way, so a copy may lack one part in this many.
+const MISSING_DIVISOR: u64 = 100;
 /// A download that fetches nothing for this long is given up.
 const STALL_MAX: Duration = Duration::from_secs(60);
 
@@ -62,24 +66,57 @@ impl Residency {
             let Some(&standby) = route.get(1).filter(|_| held.bytes >= self.standby_from) else {
                 return Ok(());
             };
-            // The tenant's other branches may be idle, and thousands.
-            let timelines =
-                lineage.chain().map(|it| it.id).filter(|it| held.timelines.contains(it));
-            let timelines = Vec::from_iter(timelines);
-            let Some(&youngest) = timelines.first() else { return Ok(()) };
-            let key = (youngest, shard, standby);
-            if self.standbys_updated.get(&key).is_none_or(|at| at.elapsed() >= standby_interval) {
-                self.standbys_updated.insert(key, Instant::now());
-                let standby = self.server(standby, OPEN_TIMEOUT);
-                standby.mirror(lineage.tenant, shard, timelines, held.image).await?;
-            }
-            Ok(())
+            self.update_standby(standby, (lineage, shard), &held, standby_interval).await.map(drop)
         });
         join_all(shards).await.into_iter().collect()
     }
 
+    /// Has `node` download the part of a lineage that is `held` by its owner, unless it was told to
+    /// within `interval`. Such a copy gives way to the shards that it owns. False if there is no such part.
+    async fn update_standby(
+        &self,
+        node: NodeName,
+        (lineage, shard): (&Lineage, Shard),
+        held: &ShardResidency,
+        interval: Duration,
+    ) -> Result<bool> {
+        // The tenant's other branches may be idle, and thousands.
+        let timelines = lineage.chain().map(|it| it.id).filter(|it| held.timelines.contains(it));
+        let timelines = Vec::from_iter(timelines);
+        let Some(&youngest) = timelines.first() else { return Ok(false) };
+        let key = (youngest, shard, node);
+        if self.standbys_updated.get(&key).is_none_or(|at| at.elapsed() >= interval) {
+            self.standbys_updated.insert(key, Instant::now());
+            let standby = self.server(node, OPEN_TIMEOUT);
+            standby.mirror(lineage.tenant, shard, timelines, held.image).await?;
+        }
+        Ok(true)
+    }
+
+    /// Has `node` download what `fork` reads of a shard, and once it has, follow the WAL up to the
+    /// fork. Says whether it can now answer for the fork's siblings as promptly as `owner`.
+    pub async fn prepare_stand_in(
+        &self,
+        node: NodeName,
+        owner: NodeName,
+        fork: &Arc<Lineage>,
+        shard: Shard,
+    ) -> Result<bool> {
+        let owned = self.held_by(owner, fork.tenant, shard).await?;
+        if !self.update_standby(node, (fork, shard), &owned, STANDBY_INTERVAL).await? {
+            return Ok(false);
+        }
+        let copy = self.held_by(node, fork.tenant, shard).await?;
+        if !copy.is_resident || copy.bytes_on_disk < copy.bytes - copy.bytes / MISSING_DIVISOR {
+            return Ok(false);
+        }
+        let subject = Subject { lineage: Some(fork.clone()), shard: shard.number };
+        let (server, at) = (self.server(node, OPEN_TIMEOUT), fork.timeline.start);
+        Ok(server.ingest(subject, at, CATCH_UP_TIMEOUT).await? >= at)
+    }
+
     /// Has `node` open what is read at `at`, and begin to download it.
-    pub async fn warm_on(
+    async fn warm_on(
         &self,
         node: NodeName,
         lineage: &Arc<Lineage>,

@@ -6,21 +6,23 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use quick_cache::unsync::Cache;
 use silt_api::Timestamp;
-use silt_base::{BootId, Member, Membership, NodeName};
+use silt_base::{BootId, Member, Membership, NodeName, TenantId};
 use silt_wire::Role;
 use silt_wire::protocol::control::Heartbeat;
 
 use super::diagnosis;
 use super::known::PROMPT_WITHIN;
 pub use super::known::{Health, Known, Verdict};
-use crate::rows::Node;
+use crate::rows::{Node, Owners};
 
 /// The figure in a controller's heartbeat that is its [`Roster::heard_count`].
 pub const NODES_HEARD: &str = "nodes_heard";
 
 /// A node that starts more often than this without serving counts as silent until it serves.
 const STARTS_MAX: u32 = 3;
+const TENANTS_REMEMBERED: usize = 1 << 16;
 
 /// How many nodes a controller says that it hears.
 fn nodes_heard(controller: &Known) -> u64 {
@@ -29,13 +31,20 @@ fn nodes_heard(controller: &Known) -> u64 {
 
 pub struct Roster {
     nodes: BTreeMap<NodeName, Known>,
+    /// Who owned each shard when this controller last read that.
+    owners: Cache<TenantId, Vec<NodeName>>,
     down_after: Duration,
     gone_after: Duration,
 }
 
 impl Roster {
     pub fn new(down_after: Duration, gone_after: Duration) -> Self {
-        Self { nodes: BTreeMap::new(), down_after, gone_after }
+        Self {
+            nodes: BTreeMap::new(),
+            owners: Cache::new(TENANTS_REMEMBERED),
+            down_after,
+            gone_after,
+        }
     }
 
     pub fn get(&self, name: NodeName) -> Option<&Known> {
@@ -229,6 +238,15 @@ impl Roster {
     }
 
     /// Counts work against a node until its next heartbeat does, so that a burst is spread.
+    pub fn note_owners(&mut self, Owners { tenant, shards }: &Owners) {
+        self.owners.insert(*tenant, shards.iter().map(|owner| owner.node).collect());
+    }
+
+    /// The likely owners of a tenant's shards, or none if this controller has not read them lately.
+    pub fn owners_of(&self, tenant: TenantId) -> &[NodeName] {
+        self.owners.peek(&tenant).map_or(&[], Vec::as_slice)
+    }
+
     pub fn count_placed(&mut self, name: NodeName) {
         self.nodes.entry(name).and_modify(|node| node.placed += 1);
     }

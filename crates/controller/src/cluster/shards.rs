@@ -73,7 +73,9 @@ impl Shards {
         }
         nodes.iter().for_each(|node| roster.count_placed(*node));
         let owner = |node| Owner { node, generation: Generation(0), since: Timestamp::now() };
-        Ok(Owners { tenant, shards: nodes.into_iter().map(owner).collect() })
+        let owners = Owners { tenant, shards: nodes.into_iter().map(owner).collect() };
+        roster.note_owners(&owners);
+        Ok(owners)
     }
 
     /// The tenant's owners, after replacing any that are down.
@@ -96,6 +98,7 @@ impl Shards {
             Ok((after, moves))
         });
         let (owners, moves) = update.await?;
+        self.nodes.roster().note_owners(&owners);
         METRICS.shards_moved.inc_by(moves as u64);
         Ok(owners)
     }

@@ -60,8 +60,11 @@ pub struct ComputeSpec {
     /// has been checked against the WAL for one run needs no second check for it.
     pub controller_boot: BootId,
     pub routes: Routes,
-    /// For each shard, a server to read from at first, because the owner is busy.
+    /// For each shard, a server to read from at first, because it is near or the owner is busy.
     pub stand_ins: Vec<Option<NodeName>>,
+    /// The page servers on the host's machine. Only metrics depend on this.
+    #[serde(default)]
+    pub near_servers: Vec<NodeName>,
     /// The compute's own credentials, for acceptors and page servers.
     pub token: Token,
 }

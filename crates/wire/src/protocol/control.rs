@@ -77,6 +77,8 @@ pub struct NodeStatus {
     /// Those that a compute host can run.
     #[serde(default)]
     pub postgres_versions: Vec<PostgresVersion>,
+    /// The node's `--machine`. No role fills this in.
+    pub machine: Option<String>,
 }
 
 /// A controller's answer to a heartbeat.

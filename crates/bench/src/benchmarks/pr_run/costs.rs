@@ -42,6 +42,8 @@ const COSTS: &[Cost] = &[
     ),
     ("quorum_commits", &["silt_compute_commit_seconds_count"]),
     ("page_server_calls", &["silt_compute_read_seconds_count"]),
+    ("host_misses", &["silt_compute_miss_seconds_count"]),
+    ("distant_misses", &["silt_compute_distant_misses_total"]),
     ("pages_asked", &[PAGES_ASKED]),
     ("pages_filled_in_background", &[PAGES_FILLED]),
     ("wal_bytes", &["silt_compute_log_bytes_total"]),

@@ -62,7 +62,12 @@ impl Waker {
         let issued_at = self.history.clocks.date_of_issue() - Duration::from_hours(hours_old);
         let bearer = Principal::Compute { id, lineage: lineage.clone(), mode, issued_at };
         let token = self.secrets.sign(&bearer)?;
-        let stand_ins = if is_fork { self.shards.stand_ins(&lineage, &routes) } else { Vec::new() };
+        let host = plan.compute.host;
+        // Only the owner has what a branch has written itself at hand.
+        let stand_ins = match is_fork && plan.first_members().is_some() {
+            true => self.shards.stand_ins(&lineage, &routes, host),
+            false => Vec::new(),
+        };
         let version = match self.version.current() {
             Some(version) => version,
             None => self.version.read().await?,
@@ -87,6 +92,7 @@ impl Waker {
             controller_boot: *BOOT,
             routes,
             stand_ins,
+            near_servers: self.shards.servers_beside(host),
             token,
         })
     }

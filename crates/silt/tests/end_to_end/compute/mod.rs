@@ -17,6 +17,7 @@ mod limits;
 mod local_state;
 mod lossy_stops;
 mod lost_hosts;
+mod machines;
 mod mailboxes;
 mod outages;
 mod pacing;

@@ -20,13 +20,17 @@ async fn pages_fetched(cluster: &Cluster) -> i64 {
 }
 
 pub async fn host_counter(cluster: &Cluster, name: &str) -> i64 {
+    counter_of(cluster, HOST, &format!("{name}_total")).await
+}
+
+pub async fn counter_of(cluster: &Cluster, host: &str, name: &str) -> i64 {
     let status = cluster.json("status").await;
-    let host = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == HOST);
+    let host = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == host);
     let url = host.unwrap()["monitor_url"].as_str().unwrap();
     let request = reqwest::Client::new().get(format!("{url}/metrics"));
     let reply = request.bearer_auth(cluster.secret("monitor.token")).send().await.unwrap();
     let metrics = reply.text().await.unwrap();
-    let prefix = format!("silt_compute_{name}_total ");
+    let prefix = format!("silt_compute_{name} ");
     metrics.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok()).unwrap()
 }
 
