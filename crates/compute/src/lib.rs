@@ -38,6 +38,7 @@ mod memory;
 mod metrics;
 mod options;
 mod postmaster;
+mod processors;
 mod remnants;
 mod requests;
 mod scratch_disk;

@@ -25,7 +25,9 @@ const AUTOGROUP_RETRY: Duration = Duration::from_millis(50);
 pub enum Priority {
     /// The CPU weight of one ordinary process, in short time slices.
     Primary,
-    /// A sixth of that in long time slices, and unless protected the first choice of the OOM killer.
+    /// The same, but unless protected the first choice of the OOM killer.
+    NewFork,
+    /// As a new fork for the OOM killer, with a sixth of the weight in long time slices.
     Fork,
 }
 
@@ -42,7 +44,7 @@ impl Priority {
         groups: &Groups,
         oom_score: OomScore,
     ) -> impl Future<Output = ()> + use<> {
-        oom_score.0.store(self == Self::Primary, Relaxed);
+        oom_score.0.fetch_or(self == Self::Primary, Relaxed);
         let has_weight = groups.set_cpu_weight(if self == Self::Fork { 17 } else { 100 });
         let niceness = getpriority_process(Some(main)).unwrap_or(0) + FORK_NICENESS;
         let give_to = move |process| {

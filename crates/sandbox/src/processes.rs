@@ -1,7 +1,9 @@
 //! Finds a sandbox's processes in `/proc`.
 
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use rustix::process::Pid;
 use silt_base::scheduling::ProcessClass;
@@ -32,6 +34,28 @@ pub fn visit_tree(ancestor: Pid, mut visit: impl FnMut(Pid)) {
     }
 }
 
+/// The parent of `main`, which adopts the sandbox's orphans.
+fn init_of(main: Pid) -> Option<Pid> {
+    Pid::from_raw(ProcessClass::of(number(main))?.parent.cast_signed())
+}
+
+/// The processor time of `main`, the sandbox's orphans and their descendants, with that of the
+/// children that they have waited for.
+pub fn processor_time_of_family(main: Pid) -> Duration {
+    // From the state, which follows the name, to utime, stime, cutime and cstime; see proc_pid_stat(5).
+    const TIMES: Range<usize> = 11..15;
+    let ticks_of = |process| {
+        let Facts(stat) = Facts::read(process, "stat")?;
+        let times = stat.rsplit_once(')')?.1.split_whitespace().take(TIMES.end).skip(TIMES.start);
+        times.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<u64>>()
+    };
+    let mut ticks = 0;
+    for eldest in init_of(main).map(children).unwrap_or_default() {
+        visit_tree(eldest, |process| ticks += ticks_of(process).unwrap_or_default());
+    }
+    Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second())
+}
+
 /// One of a process's files that have a name and a number on each line.
 pub struct Facts(String);
 
@@ -53,9 +77,7 @@ impl Facts {
 
 /// Each process below the parent of `main`, which adopts the sandbox's orphans, with its `status`.
 pub fn family(main: Pid) -> Vec<(Pid, Facts)> {
-    let init =
-        ProcessClass::of(number(main)).and_then(|class| Pid::from_raw(class.parent.cast_signed()));
-    let (mut pending, mut found) = (init.map(children).unwrap_or_default(), Vec::new());
+    let (mut pending, mut found) = (init_of(main).map(children).unwrap_or_default(), Vec::new());
     while let Some(process) = pending.pop() {
         let Some(status) = Facts::read(process, "status") else { continue };
         if status.sum(&["Threads:"]) > 1 {

@@ -5,6 +5,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 use std::process::ExitStatus;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use rustix::fs::OFlags;
 use rustix::process::{Pid, Signal, pidfd_send_signal};
@@ -17,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::cgroup::Groups;
 use crate::directory::{Entry, WorkingDirectory};
 use crate::priority::{OomScore, Priority};
-use crate::processes::{memory_of_family, number};
+use crate::processes::{memory_of_family, number, processor_time_of_family};
 
 /// A running program and all that it starts. Dropping this kills them and removes their files.
 pub struct Sandbox {
@@ -71,6 +72,11 @@ impl Sandbox {
         memory_of_family(self.main, self.directory.memory_bytes())
     }
 
+    /// What its processes have used, or `None` once it has ended. Blocks while it reads `/proc`.
+    pub fn processor_time(&self) -> Option<Duration> {
+        (!self.owner.0.cleared.is_cancelled()).then(|| processor_time_of_family(self.main))
+    }
+
     /// The standard error of all its processes, once. It ends when they all have.
     pub fn take_stderr(&mut self) -> Option<ChildStderr> {
         self.stderr.take()
@@ -93,7 +99,8 @@ impl Sandbox {
         UnixStream::connect(format!("/proc/self/fd/{}", socket.as_raw_fd())).await
     }
 
-    /// Applies to present and future processes. Call it once, before any untrusted code runs.
+    /// Applies to present and future processes. Call it before any untrusted code runs, and after
+    /// that only to go from [`Priority::NewFork`] to [`Priority::Fork`].
     pub fn set_priority(&self, priority: Priority) {
         let cleared = self.owner.0.cleared.clone();
         if !cleared.is_cancelled() {

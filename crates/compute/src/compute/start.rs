@@ -189,7 +189,8 @@ impl Compute {
         let statistics = OptionFuture::from(earlier).await.flatten();
         let postmaster_config = boot.postmaster_config.clone();
         compute.postmaster.identify(spec.lineage.tenant);
-        compute.postmaster.bind(boot, statistics, spec.is_fork).await?;
+        compute.postmaster.share_processors(spec.lineage.tenant, spec.is_fork);
+        compute.postmaster.bind(boot, statistics).await?;
         compute.set_protected(spec.is_protected);
         compute.share_disk();
         compute.serve(endpoints, host)?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use silt_base::{ComputeId, Error, Result, planted};
 use silt_wire::Node;
+use silt_wire::protocol::compute::PRIMARIES_BUSY_PERCENT;
 use silt_wire::protocol::control::ComputeAdvice;
 use tokio::time::{sleep, timeout};
 
@@ -13,6 +14,7 @@ use super::Host;
 use super::admission::IDLE_ENOUGH_TO_YIELD;
 use crate::compute::Compute;
 use crate::metrics::METRICS;
+use crate::processors;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// Endings that come closer together than this share a report.
@@ -98,6 +100,7 @@ impl Host {
         let (disk_bytes, disk_limit_bytes) = self.services.scratch_disk.usage();
         let figures = [
             ("computes", load as u64),
+            (PRIMARIES_BUSY_PERCENT, processors::primaries_busy_percent()),
             ("scratch_bytes", scratch_bytes),
             ("disk_bytes", disk_bytes),
             ("disk_limit_bytes", disk_limit_bytes),

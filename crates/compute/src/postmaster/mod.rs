@@ -25,7 +25,7 @@ use rustix::process::Signal;
 use silt_base::{Context, Error, PostgresVersion, Result};
 use silt_postgres::directory::Boot;
 use silt_preload_protocol::{ControlBlock, NewSession, encode};
-use silt_sandbox::{Priority, Sandbox};
+use silt_sandbox::Sandbox;
 use tokio_util::sync::CancellationToken;
 
 pub use self::admin::{AdminSession, Backend, Roles, failed, name_superuser};
@@ -76,9 +76,13 @@ impl Postmaster {
         self.control.system_identifier.store(identifier, Release);
     }
 
+    /// Gives Postgres its priority. Call it once, before [`Self::bind`].
+    pub fn share_processors(&self, tenant: silt_base::TenantId, is_fork: bool) {
+        crate::processors::share_with(&self.sandbox, tenant, is_fork);
+    }
+
     /// Gives Postgres its branch. It goes on once its [`Endpoints`] are served.
-    pub async fn bind(&self, boot: Boot, statistics: Option<Vec<u8>>, is_fork: bool) -> Result<()> {
-        self.sandbox.set_priority(if is_fork { Priority::Fork } else { Priority::Primary });
+    pub async fn bind(&self, boot: Boot, statistics: Option<Vec<u8>>) -> Result<()> {
         let (sandbox, start) = (self.sandbox.clone(), boot.boundary.end);
         self.control.shown_lsn.store(start.0 - boot.run.len() as u64, Release);
         // Thousands of databases take seconds, and a host that is silent for so long counts as down.

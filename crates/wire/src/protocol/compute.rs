@@ -18,6 +18,9 @@ use crate::transport::handover::Ticket;
 use crate::transport::{Tagged, is_local, read_message, write_message};
 use crate::{ComputeMode, Dialer, Protocol, Role, Stream, Token};
 
+/// The figure in a host's heartbeat that says how much of its processors computes use that are no forks.
+pub const PRIMARIES_BUSY_PERCENT: &str = "primaries_busy_percent";
+
 /// All that a host needs to run a compute without asking a controller again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ComputeSpec {

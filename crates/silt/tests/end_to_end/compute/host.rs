@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::geteuid;
 use silt_testkit::{Cluster, Signal, run, send_signal, until};
@@ -275,7 +275,7 @@ async fn the_kernel_takes_a_protected_branchs_memory_after_a_forks() {
 }
 
 #[tokio::test]
-async fn a_forks_postgres_gets_less_of_a_processor_than_a_primarys() {
+async fn a_forks_postgres_gets_less_of_a_processor_than_a_primarys_after_its_first_second() {
     const NICEST: i32 = 19;
     let cluster = Cluster::start().await;
     cluster.create_tenant("shop").await.execute("create table rows ()").await;
@@ -286,7 +286,15 @@ async fn a_forks_postgres_gets_less_of_a_processor_than_a_primarys() {
         status_field(pid.cast_signed(), NICENESS).unwrap().parse::<i32>().unwrap()
     };
     let primary = niceness("main").await;
-    assert!(niceness("fork").await > primary || primary == NICEST);
+    let asked = Instant::now();
+    // An idle fork loses its priority too, but only after half a minute.
+    assert!(niceness("fork").await == primary || asked.elapsed().as_secs() >= 30);
+    let work = "DO $$ BEGIN FOR i IN 1..2000000 LOOP PERFORM md5(i::text); END LOOP; END $$";
+    for branch in ["main", "fork"] {
+        cluster.connect(&format!("shop/{branch}")).await.execute(work).await;
+    }
+    until("it gives way", async || niceness("fork").await > primary || primary == NICEST).await;
+    assert_eq!(niceness("main").await, primary);
 }
 
 /// Each of these gave a wrong answer in a prototype whose library missed a call.
