@@ -65,13 +65,13 @@ pub fn new_owner(
 
 /// Whether a page server has active shards that it cannot hold on its disk.
 pub fn lacks_room(server: &Known) -> bool {
-    figure(server, SHARDS_WITHOUT_ROOM) > 0
+    server.figure(SHARDS_WITHOUT_ROOM) > 0
 }
 
 /// Ranks page servers by how much of their disks resident shards take, the emptiest first.
 pub fn fullness(server: &Known) -> (bool, u64) {
-    let limit = figure(server, RESIDENT_LIMIT_BYTES).max(1);
-    (lacks_room(server), figure(server, RESIDENT_BYTES).saturating_mul(FULLNESS_STEPS) / limit)
+    let limit = server.figure(RESIDENT_LIMIT_BYTES).max(1);
+    (lacks_room(server), server.figure(RESIDENT_BYTES).saturating_mul(FULLNESS_STEPS) / limit)
 }
 
 /// Where a shard of `bytes` should go because its owner's disk has no room for it.
@@ -82,7 +82,7 @@ pub fn roomier_owner(
     bytes: u64,
 ) -> Option<NodeName> {
     let room =
-        |it: &Known| figure(it, RESIDENT_LIMIT_BYTES).saturating_sub(figure(it, RESIDENT_BYTES));
+        |it: &Known| it.figure(RESIDENT_LIMIT_BYTES).saturating_sub(it.figure(RESIDENT_BYTES));
     let others = roster.of(Role::PageServer).filter(|other| {
         let is_fit = other.health == Health::Up && other.takes_work();
         is_fit
@@ -90,10 +90,6 @@ pub fn roomier_owner(
             && room(other) >= bytes.saturating_add(bytes / GROWTH_DIVISOR)
     });
     others.max_by_key(|it| (!siblings.contains(&it.row.name), room(it))).map(|it| it.row.name)
-}
-
-fn figure(server: &Known, name: &str) -> u64 {
-    server.status.figures.get(name).copied().unwrap_or_default()
 }
 
 fn can_help(other: &Known, owner: &Known) -> bool {

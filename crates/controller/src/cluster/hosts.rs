@@ -3,7 +3,7 @@
 //! A fork goes where its tenant's pages are. Each tenant ranks the hosts in an order of its own, and
 //! takes the first that has not much more to do than the rest (rendezvous hashing with bounded
 //! load). So a quiet tenant stays on one host, and a popular one spreads over the next few. Hosts on
-//! the machines of the tenant's page servers come first in that order.
+//! the machines of the tenant's page servers come first in that order, and those with busy primaries last.
 //!
 //! All of this is a function of what a controller has in memory, so it can be guessed before a commit.
 //!
@@ -12,6 +12,7 @@
 
 use silt_base::{Error, NodeName, PostgresVersion, Result, TenantId};
 use silt_wire::Role;
+use silt_wire::protocol::compute::PRIMARIES_BUSY_PERCENT;
 
 use super::placement::{self, ROUTE_LENGTH};
 use super::roster::{Health, Known, Roster};
@@ -31,6 +32,8 @@ const SLACK_FOR_NOTHING: Slack = Slack { computes: 1, one_in: 8 };
 const SLACK_FOR_GATEWAY: Slack = Slack { computes: 4, one_in: 8 };
 /// From here on, waiting for a processor can cost more than the trip to a less busy machine.
 const CROWDED_PERCENT: u8 = 70;
+/// Forks avoid a host whose primaries take this much more of its processors than another host's do.
+const BUSY_PRIMARIES_PERCENT: u64 = 20;
 
 #[derive(Clone, Copy, Default)]
 pub struct PlacementHints<'a> {
@@ -76,7 +79,10 @@ pub fn host<'a>(roster: &'a Roster, hints: PlacementHints) -> Result<&'a Known> 
 ///
 /// A miss takes under half as long if it stays on its machine. After the owner's machine comes that
 /// of the next server in the shard's route, which has a large shard already, and is its next owner.
-fn order_of_forks(roster: &Roster, tenant: TenantId) -> impl Fn(&Known) -> (usize, u128) {
+fn order_of_forks(roster: &Roster, tenant: TenantId) -> impl Fn(&Known) -> (bool, usize, u128) {
+    let primaries = |host: &Known| host.figure(PRIMARIES_BUSY_PERCENT);
+    let least = roster.of(Role::Compute).filter(|it| it.takes_work()).map(primaries).min();
+    let busy_from = least.unwrap_or_default().saturating_add(BUSY_PRIMARIES_PERCENT);
     let route = |&owner| placement::route(roster, tenant, owner);
     let routes = Vec::from_iter(roster.owners_of(tenant).iter().map(route));
     move |host| {
@@ -84,7 +90,7 @@ fn order_of_forks(roster: &Roster, tenant: TenantId) -> impl Fn(&Known) -> (usiz
             roster.get(*server).is_some_and(|it| it.takes_work() && it.shares_machine_with(host))
         };
         let place = |route: &Vec<_>| route.iter().position(is_beside).unwrap_or(ROUTE_LENGTH);
-        (routes.iter().map(place).sum(), host.rank_for(tenant.0))
+        (primaries(host) >= busy_from, routes.iter().map(place).sum(), host.rank_for(tenant.0))
     }
 }
 
@@ -270,6 +276,26 @@ mod tests {
             assert_eq!(placed[..], *route.iter().flat_map(|it| [*it; 7]).collect::<Vec<_>>());
             assert_eq!(format!("{}-pages", home(&roster, tenant).unwrap()), owner.as_str());
             machines.into_iter().for_each(|host| report(&mut roster, name(host), 0, 0));
+        }
+    }
+
+    #[test]
+    fn forks_keep_off_a_host_with_busy_primaries_while_another_has_room() {
+        let mut roster = roster_of(Role::Compute, &[("a", 0), ("b", 0)]);
+        let tenant = TenantId::generate();
+        let fork = PlacementHints { fork_of: Some(tenant), ..PlacementHints::default() };
+        let liked = chosen(&roster, fork);
+        let other = name(if liked == name("a") { "b" } else { "a" });
+        let cases = [(19, 0, 0, liked), (20, 0, 6, other), (20, 0, 7, liked), (60, 45, 0, liked)];
+        for (percent, other_percent, other_load, expected) in cases {
+            for (host, percent, load) in [(liked, percent, 0), (other, other_percent, other_load)] {
+                hear(&mut roster, Role::Compute, host.as_str(), |node| {
+                    node.status.figures = [(PRIMARIES_BUSY_PERCENT.into(), percent)].into();
+                    node.status.load = load;
+                });
+            }
+            assert_eq!(chosen(&roster, fork), expected, "{percent}% beside {other_percent}%");
+            assert!(other_load > 6 || home(&roster, tenant) == Some(expected));
         }
     }
 

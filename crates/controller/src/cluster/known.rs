@@ -195,6 +195,11 @@ impl Known {
         self.status.load.saturating_add(self.placed)
     }
 
+    /// One of the figures in its last heartbeat, or zero.
+    pub fn figure(&self, name: &str) -> u64 {
+        self.status.figures.get(name).copied().unwrap_or_default()
+    }
+
     pub fn is_busier_than(&self, other: &Self) -> bool {
         self.status.busy_percent.saturating_sub(other.status.busy_percent) >= BUSY_MARGIN_PERCENT
     }

@@ -26,7 +26,7 @@ const TENANTS_REMEMBERED: usize = 1 << 16;
 
 /// How many nodes a controller says that it hears.
 fn nodes_heard(controller: &Known) -> u64 {
-    controller.status.figures.get(NODES_HEARD).copied().unwrap_or_default()
+    controller.figure(NODES_HEARD)
 }
 
 pub struct Roster {
