@@ -114,7 +114,8 @@ impl Computes {
 
     /// Runs `seal` and kills the timeline's computes, where their hosts answer promptly: writers at
     /// once, and read-only computes only if it succeeds. Their leases stay. Also returns the
-    /// read-only computes that it has not killed, if it could list them.
+    /// read-only computes that it has not killed, if it could list them. A writer that it could not
+    /// kill answers no client once this has returned.
     pub async fn kill_while_sealing(
         &self,
         timeline: TimelineId,
@@ -128,10 +129,14 @@ impl Computes {
                 .flat_map(Slot::computes)
                 .cloned()
                 .partition(|compute| !compute.is_writer());
-            join_all(writers.iter().map(|writer| self.kill(writer))).await;
-            slots.is_some().then_some(readers)
+            let kills = join_all(writers.iter().map(|writer| self.kill(writer))).await;
+            let are_killed = slots.is_some() && kills.iter().all(Result::is_ok);
+            (are_killed, slots.is_some().then_some(readers))
         };
-        let (end, readers) = tokio::join!(seal, kill_writers);
+        let (end, (are_killed, readers)) = tokio::join!(seal, kill_writers);
+        if end.is_ok() && !are_killed {
+            tokio::time::sleep(compute::ROUND_AGE_MAX).await;
+        }
         let survivors = match readers {
             Some(readers) if end.is_ok() => Some(self.kill_readers(readers).await),
             readers => readers,

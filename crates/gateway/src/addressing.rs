@@ -4,18 +4,24 @@ use silt_base::{Error, Result};
 use silt_wire::protocol::control::Login;
 
 pub fn login(user: &str, options: &str, server_name: Option<&str>) -> Result<Login> {
-    let to = |(tenant, branch)| Login::from_names(user, tenant, branch);
-    if let Some(path) = options.split_ascii_whitespace().rev().find_map(Login::branch_in_option) {
-        let malformed = || {
-            Error::invalid(
-                "silt.branch must be tenant/branch, and may end as a read-only URL's user does",
-            )
-        };
-        return path.split_once('/').and_then(to).ok_or_else(malformed);
+    if let Some(named) = login_in_options(user, options) {
+        return named;
     }
+    let to = |(tenant, branch)| Login::from_names(user, tenant, branch);
     // Both are in one label, because a wildcard certificate covers no more.
     let named = server_name.and_then(|name| name.split('.').next()?.split_once("--"));
     user.parse().or_else(|error| named.and_then(to).ok_or(error))
+}
+
+/// `None` unless `options` set `silt.branch`.
+pub fn login_in_options(role: &str, options: &str) -> Option<Result<Login>> {
+    let path = options.split_ascii_whitespace().rev().find_map(Login::branch_in_option)?;
+    let login = path.split_once('/').and_then(|(it, branch)| Login::from_names(role, it, branch));
+    Some(login.ok_or_else(|| {
+        Error::invalid(
+            "silt.branch must be tenant/branch, and may end as a read-only URL's user does",
+        )
+    }))
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::BufMut;
 use silt_base::{Error, Result, waits};
+use silt_login::forwarding::EXTENSION;
 use silt_login::steps::{Tls, challenge, hang_up, secure, send_during};
 use silt_wire::protocol::compute::ClientInfo;
 use silt_wire::protocol::control::Login;
@@ -20,12 +21,12 @@ use crate::messages::{Message, Opening, SaslStep, Startup, malformed, send, tag}
 use crate::routing::{self, Credential};
 use crate::session::{Attached, take_place};
 use crate::tls::Client;
-use crate::{Gateway, METRICS, addressing, cancel};
+use crate::{Gateway, METRICS, addressing, cancel, forwarders};
 
 /// A client has this long to prove its password.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
-/// A hold must then prove its password again.
-const HOLD_MAX: Duration = Duration::from_secs(300);
+/// A client that has no session must then prove its password again.
+pub const IDLE_LOGIN_MAX: Duration = Duration::from_secs(300);
 const LOGGED_NAME_LENGTH_MAX: usize = 300;
 /// A database's owner can set its search path, and so put functions of its own before the built-in
 /// ones in an operator's session. This outranks that, and the operator's own options outrank this.
@@ -37,10 +38,43 @@ pub struct Authenticated {
     /// As the client named it. The credential's is `app` if this is an ordinary `admin`.
     pub role: String,
     pub info: ClientInfo,
-    /// It wants no session: see [`Login::HOLD_SUFFIX`].
-    is_hold: bool,
+    purpose: Purpose,
     /// SCRAM's last message, which has not been sent yet.
     reply: Vec<u8>,
+}
+
+/// What a client has logged in for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Session,
+    /// See [`Login::HOLD_SUFFIX`].
+    Hold,
+    /// See [`silt_login::forwarding`].
+    Forwarding,
+}
+
+impl Authenticated {
+    /// Ends the login of a client that gets no backend for now.
+    pub async fn greet(&self, client: &mut Client) -> Result<()> {
+        let accepted = Message::build(tag::AUTHENTICATION, |body| body.put_u32(0));
+        let idle = Message::build(tag::READY, |body| body.put_u8(b'I'));
+        let greeting = [self.reply.clone(), accepted.encode(), idle.encode()].concat();
+        send(&mut client.stream, &greeting).await
+    }
+
+    /// The startup packet for this client's backend.
+    pub fn packet_from(&self, mut startup: Startup) -> Result<Vec<u8>> {
+        startup.set("user", &self.role);
+        // A URL can have these settings of libpq's. asyncpg sends them on, as it does any that it
+        // does not know, and Postgres would refuse them.
+        startup.remove("connect_timeout");
+        startup.remove("channel_binding");
+        if self.credential.login.role == Login::ADMIN_ROLE {
+            let own = startup.get("options")?;
+            startup.set("options", &format!("{ADMIN_OPTIONS} {own}"));
+        }
+        Ok(startup.encode())
+    }
 }
 
 pub async fn serve(
@@ -51,7 +85,7 @@ pub async fn serve(
 ) {
     let open = async {
         let (mut client, who, startup) = stranger.during(log_in(&gateway, socket)).await.ok()??;
-        if who.is_hold {
+        if who.purpose != Purpose::Session {
             return Some((client, who, None));
         }
         let attached = {
@@ -59,7 +93,7 @@ pub async fn serve(
             let reply = client.encrypt(&who.reply).ok()?;
             let attach = pin!(async {
                 let run = gateway.runs.note_session(&who.credential.login);
-                Ok((Attached::start(&gateway, can_hand_over, &who, &startup).await?, run))
+                Ok((Attached::start(&gateway, can_hand_over, &who, startup, false).await?, run))
             });
             send_during(client.socket(), &reply, attach).await.ok()?
         };
@@ -68,15 +102,15 @@ pub async fn serve(
     let Some((client, who, attached)) = waits::operation("login", open).await else { return };
     let Some(attached) = attached else {
         drop(counted);
-        return hold(&gateway, client, &who).await;
+        return match who.purpose {
+            Purpose::Forwarding => Box::pin(forwarders::serve(&gateway, client, who)).await,
+            _ => hold(&gateway, client, &who).await,
+        };
     };
     match attached {
         Ok((session, _run)) => {
             drop(counted);
-            tokio::select! {
-                () = session.run(client) => {}
-                never = gateway.router.keep_confirmed(&who.credential.login) => match never {},
-            }
+            session.run(client, &who.credential.login).await;
         }
         Err(error) => refuse(client, &error).await,
     }
@@ -89,11 +123,8 @@ async fn hold(gateway: &Gateway, mut client: Client, who: &Authenticated) {
         Ok(place) => (place, gateway.runs.note_session(login)),
         Err(error) => return refuse(client, &error).await,
     };
-    let accepted = Message::build(tag::AUTHENTICATION, |body| body.put_u32(0));
-    let idle = Message::build(tag::READY, |body| body.put_u8(b'I'));
-    let greeting = [who.reply.clone(), accepted.encode(), idle.encode()].concat();
-    if send(&mut client.stream, &greeting).await.is_ok() {
-        let _ = timeout(HOLD_MAX, client.stream.read_u8()).await;
+    if who.greet(&mut client).await.is_ok() {
+        let _ = timeout(IDLE_LOGIN_MAX, client.stream.read_u8()).await;
     }
 }
 
@@ -130,13 +161,13 @@ async fn log_in(gateway: &Gateway, socket: TcpStream) -> Option<(Client, Authent
     None
 }
 
-async fn refuse(client: Client, error: &Error) {
+pub async fn refuse(client: Client, error: &Error) {
     METRICS.refusals.inc();
     tracing::debug!(%error, "refused a client");
     hang_up(client, &Message::refusal(error).encode()).await;
 }
 
-/// Runs SCRAM, and rewrites `startup` for the backend.
+/// Runs SCRAM, and takes the protocol extensions out of `startup`.
 async fn authenticate(
     gateway: &Gateway,
     peer: SocketAddr,
@@ -148,16 +179,18 @@ async fn authenticate(
     let user = startup.get("user")?;
     let holder = user.strip_suffix(Login::HOLD_SUFFIX);
     let login = addressing::login(holder.unwrap_or(user), &options, client.server_name())?;
-    let is_hold = holder.is_some();
+    let purpose = match holder {
+        Some(_) => Purpose::Hold,
+        None if startup.bytes(EXTENSION) == b"1" => Purpose::Forwarding,
+        None => Purpose::Session,
+    };
     let canonical = |it: SocketAddr| SocketAddr::new(it.ip().to_canonical(), it.port());
     let server_address = Some(canonical(client.socket().local_addr()?));
     let info = ClientInfo { address: canonical(peer), server_address, tls: client.tls_info() };
     let client = &mut client.stream;
-    startup.set("user", &login.role);
-    // A URL can have these settings of libpq's. asyncpg sends them on, as it does any that it does
-    // not know, and Postgres would refuse them.
-    startup.remove("connect_timeout");
-    startup.remove("channel_binding");
+    if purpose == Purpose::Forwarding {
+        startup.remove(EXTENSION);
+    }
     if let Some(fallback) = startup.negotiate() {
         send(client, &fallback.encode()).await?;
     }
@@ -196,12 +229,8 @@ async fn authenticate(
             "password authentication failed for {tenant}/{branch}, or there is no such branch"
         ))));
     };
-    if credential.login.role == Login::ADMIN_ROLE {
-        let own = startup.get("options")?;
-        startup.set("options", &format!("{ADMIN_OPTIONS} {own}"));
-    }
     let reply = Message::sasl(SaslStep::Outcome, &outcome).encode();
-    Ok(Authenticated { credential, role: login.role, reply, info, is_hold })
+    Ok(Authenticated { credential, role: login.role, reply, info, purpose })
 }
 
 async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {

@@ -101,6 +101,11 @@ impl Runs {
         }
     }
 
+    /// Whether the port has closed, so that no session may begin.
+    pub fn is_closed(&self) -> bool {
+        self.clients.is_closed()
+    }
+
     /// The port must be closed by now.
     pub async fn until_clients_leave(&self) {
         self.clients.close();

@@ -9,6 +9,7 @@ mod backend;
 mod cancel;
 mod client;
 mod drain;
+mod forwarders;
 mod routing;
 mod session;
 

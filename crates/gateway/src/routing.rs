@@ -14,9 +14,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use silt_base::{Error, ErrorKind, Result, waits};
-use silt_wire::Node;
 use silt_wire::protocol::compute::{self, Session, SessionRequest, open_session};
 use silt_wire::protocol::control::{Login, Lookup, Password, Placement};
+use silt_wire::{ComputeMode, Node};
 use tokio::time::{sleep, timeout};
 
 use crate::scram::{Salt, SaltedPassword};
@@ -85,6 +85,14 @@ pub struct Credential {
     pub is_app_ordinary: bool,
     /// Whether no controller has confirmed the password just now.
     pub is_remembered: bool,
+}
+
+impl Credential {
+    /// It was kept for a while since its look-up, so its password may have been replaced. A writer
+    /// has then been fenced. Nothing fences a read-only compute, so a controller must name that anew.
+    pub fn note_kept(&mut self) {
+        self.placement.take_if(|_| self.login.mode != ComputeMode::Writer);
+    }
 }
 
 /// How long a look-up that failed after `took` must seem to have taken. Controllers that hang are

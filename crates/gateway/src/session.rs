@@ -9,7 +9,7 @@ use silt_base::{Error, Place, Result, planted};
 use silt_tls_records::Keys;
 use silt_wire::Stream;
 use silt_wire::health::{Check, Health};
-use silt_wire::protocol::compute::{Session, SessionRequest};
+use silt_wire::protocol::compute::{Admission, Session, SessionRequest};
 use silt_wire::protocol::control::{Login, Placement};
 use silt_wire::transport::handover::{Courier, Ticket};
 use silt_wire::transport::{lanes, read_message};
@@ -39,6 +39,8 @@ pub struct Attached<'a> {
     placement: Placement,
     host: Stream,
     path: Path,
+    /// For a forwarder, which must be told it before the session runs.
+    pub admission: Option<Admission>,
     _slot: Place<String>,
 }
 
@@ -56,23 +58,26 @@ impl<'a> Attached<'a> {
     pub async fn start(
         gateway: &'a Gateway,
         can_hand_over: bool,
-        Authenticated { credential, role, info, .. }: &Authenticated,
-        startup: &Startup,
+        who: &Authenticated,
+        startup: Startup,
+        wants_pass: bool,
     ) -> Result<Self> {
+        let Authenticated { credential, role, info, .. } = who;
         let _slot = take_place(gateway, &credential.login)?;
         let began = Instant::now();
         let is_tenants = credential.login.role != Login::ADMIN_ROLE;
         let ordinary_role = (is_tenants && role != Login::OWNER_ROLE).then(|| role.clone());
         let mut request = SessionRequest {
-            packet: startup.encode(),
+            packet: who.packet_from(startup)?,
             ordinary_role,
             is_tenants,
             is_app_ordinary: credential.is_app_ordinary,
             wants_ticket: true,
+            wants_pass,
             client: Some(info.clone()),
         };
-        let (placement, host, path) = loop {
-            let (placement, Session { stream: mut host, ticket }) =
+        let (placement, host, path, admission) = loop {
+            let (placement, Session { stream: mut host, ticket, admission }) =
                 gateway.router.attach(credential, &request).await?;
             let path = match ticket.filter(|_| request.wants_ticket) {
                 Some(ticket) => local_path(ticket, can_hand_over).ok(),
@@ -84,17 +89,26 @@ impl<'a> Attached<'a> {
                 },
             };
             match path {
-                Some(path) => break (placement, host, path),
+                Some(path) => break (placement, host, path, admission),
                 None => request.wants_ticket = false,
             }
         };
         METRICS.attach_seconds.observe(began.elapsed().as_secs_f64());
-        Ok(Self { gateway, placement, host, path, _slot })
+        Ok(Self { gateway, placement, host, path, admission, _slot })
+    }
+
+    /// Returns when the session has ended.
+    pub async fn run(self, client: Client, login: &Login) {
+        let router = &self.gateway.router;
+        tokio::select! {
+            () = self.carry(client) => {}
+            never = router.keep_confirmed(login) => match never {},
+        }
     }
 
     /// Either side may hang up at any byte, so there is no place left for an error message.
-    pub async fn run(self, client: Client) {
-        let Self { gateway, placement, host, path, _slot } = self;
+    async fn carry(self, client: Client) {
+        let Self { gateway, placement, host, path, _slot, .. } = self;
         let register = |key| gateway.cancel_keys.register(key, placement);
         // Hanging up on the host ends the session, as a key that is taken must.
         let hold_key = async |mut host: Stream| {

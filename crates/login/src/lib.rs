@@ -1,5 +1,6 @@
 //! The server's side of a Postgres login, which gateways and forwarders share.
 
+pub mod forwarding;
 pub mod messages;
 pub mod scram;
 pub mod steps;

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use silt_base::{Error, Result};
+use silt_base::{ComputeId, Error, NodeName, Result};
 use silt_postgres::image::IMPORTED_ADMIN_ROLE;
 use silt_tls_records::Keys;
-use silt_wire::protocol::compute::{CancelKey, SessionRequest};
+use silt_wire::protocol::compute::{CancelKey, SessionRequest, accept_session};
 use silt_wire::protocol::control::Login;
 use silt_wire::transport::handover::Inbox;
 use silt_wire::transport::lanes::{self, Lanes};
@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::cancel_keys::SessionKey;
+use super::forwarding;
 use super::roster::Entry;
 use crate::compute::Compute;
 use crate::postmaster::name_superuser;
@@ -33,16 +34,22 @@ const CANCEL_CODE: u32 = 80_877_102;
 /// Answers the gateway, and starts the session. That outlives this call, which a stopping host drops.
 pub async fn attach(
     entry: &Entry,
+    place: (NodeName, ComputeId),
     mut request: SessionRequest,
     mut gateway: Stream,
     key: SessionKey,
     lanes: &Arc<Lanes>,
 ) -> Result<()> {
-    let admitted = admit(entry, &request).await;
+    let mut session = match admit(entry, &request).await {
+        Ok(session) => session,
+        Err(refusal) => {
+            return write_message(&mut gateway, &Err::<(), _>(&refusal)).await.and(Err(refusal));
+        }
+    };
     let inbox = request.wants_ticket.then(Inbox::open).and_then(Result::ok);
     let ticket = inbox.as_ref().map(Inbox::ticket);
-    write_message(&mut gateway, &admitted.as_ref().map(|_| ticket)).await?;
-    let session = admitted?;
+    let admission = request.wants_pass.then(|| forwarding::admit(entry, place, &mut session));
+    accept_session(&mut gateway, &request, ticket, admission.flatten()).await?;
     if !request.is_tenants {
         name_superuser(&mut request.packet);
     }

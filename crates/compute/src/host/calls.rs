@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use silt_base::{ComputeId, Error, Result, TenantId, TimelineId};
-use silt_wire::protocol::compute::{self, CancelKey, ComputeInfo, ComputeSpec, ServerLog};
+use silt_wire::protocol::compute::{
+    self, CancelKey, ComputeInfo, ComputeSpec, ServerLog, SessionName,
+};
+use silt_wire::term_port::Pass;
 use silt_wire::{ComputeMode, Principal, Role};
 
-use super::Host;
 use super::roster::Entry;
+use super::{Host, forwarding};
 use crate::disk_work::on_disk;
 use crate::session;
 
@@ -74,6 +77,17 @@ impl compute::Service for Calls {
     ) -> Result<Vec<(CancelKey, ComputeId)>> {
         caller.require(&[Role::Gateway])?;
         Ok(self.0.cancel_keys.find(&keys))
+    }
+
+    async fn confirm_session(
+        &self,
+        caller: &Principal,
+        session: SessionName,
+        takes_holds: bool,
+    ) -> Result<Option<Pass>> {
+        caller.require(&[Role::Gateway])?;
+        let entry = self.0.roster.lock().find(session.compute)?;
+        forwarding::confirm(&entry, &session, takes_holds).await
     }
 
     async fn cancel_start(&self, caller: &Principal, id: ComputeId) -> Result<Option<ComputeInfo>> {

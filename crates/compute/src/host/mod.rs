@@ -7,6 +7,7 @@ mod cancel_keys;
 mod credentials;
 mod displacement;
 mod drain;
+mod forwarding;
 mod line;
 mod load;
 mod report;
@@ -160,7 +161,8 @@ impl Host {
         match principal.require(&[Role::Gateway]).and_then(|()| self.roster.lock().find(id)) {
             Ok(entry) => {
                 let key = self.cancel_keys.reserve(id);
-                attach::attach(&entry, request, stream, key, &self.lanes).await
+                attach::attach(&entry, (self.node.name(), id), request, stream, key, &self.lanes)
+                    .await
             }
             Err(error) => write_message(&mut stream, &Err::<(), _>(error)).await,
         }

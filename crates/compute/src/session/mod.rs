@@ -4,6 +4,7 @@
 //! session is over when the backend's channel closes.
 
 mod farewell;
+mod forwarded;
 
 use std::collections::HashMap;
 use std::os::fd::{AsFd, OwnedFd};
@@ -23,6 +24,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::farewell::Farewell;
+use self::forwarded::Forwarded;
 use crate::postmaster::{AdminSession, Backend, Postmaster};
 use crate::requests::{self, Requests};
 use crate::termination::Termination;
@@ -36,6 +38,7 @@ const OUTCOME_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 pub struct Sessions {
     /// Ends when the compute is to stop in good order.
     pub closing: Termination,
+    pub forwarded: Forwarded,
     postmaster: Arc<Postmaster>,
     requests: Arc<Requests>,
     is_app_ordinary: bool,
@@ -74,6 +77,8 @@ pub struct Session {
     sessions: Arc<Sessions>,
     slot: usize,
     owner: Owner,
+    /// Its number among the [`Forwarded`].
+    forwarded: Option<u64>,
     /// Whether a tenant's session is refused if its role is a superuser.
     pub is_app_ordinary: bool,
 }
@@ -91,7 +96,9 @@ impl Sessions {
             sockets: HashMap::new(),
             last_closed: Instant::now(),
         };
-        Self { closing, postmaster, requests, is_app_ordinary, state: watch::Sender::new(state) }
+        let (forwarded, state) =
+            (Forwarded::new(postmaster.control.clone()), watch::Sender::new(state));
+        Self { closing, forwarded, postmaster, requests, is_app_ordinary, state }
     }
 
     /// How long there has been no client.
@@ -163,12 +170,18 @@ impl Sessions {
             sessions: self.clone(),
             slot: slot?,
             owner,
+            forwarded: None,
             is_app_ordinary: self.is_app_ordinary,
         })
     }
 }
 
 impl Session {
+    /// Lets the backend send `Hold`s, and returns the session's number among the [`Forwarded`].
+    pub fn mark_forwarded(&mut self) -> u64 {
+        *self.forwarded.get_or_insert_with(|| self.sessions.forwarded.add(self.slot))
+    }
+
     /// Starts a backend on one end of a new pair of sockets, and returns the other.
     pub fn connect(
         self,
@@ -286,6 +299,9 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         self.release_client();
+        if let Some(number) = self.forwarded {
+            self.sessions.forwarded.remove(number);
+        }
         self.sessions.state.send_modify(|state| state.slots[self.slot] = None);
     }
 }

@@ -17,7 +17,6 @@ pub struct Passes {
 impl Wal {
     /// A pass with a new key, for one session. There is none if the compute does not write, while
     /// its members are handing over, or unless most of them have a term port.
-    #[allow(dead_code)]
     pub fn pass(&self) -> Option<Pass> {
         self.pass_for(Holder::new_session())
     }

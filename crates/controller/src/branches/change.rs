@@ -18,6 +18,8 @@ use std::time::Duration;
 use silt_api::{RestoreBranch, Timestamp, check_branch_name};
 use silt_base::{Context, Error, ErrorKind, Lsn, Result, TenantId};
 use silt_log_client::Head;
+use silt_wire::protocol::compute::ROUND_AGE_MAX;
+use tokio::time::{Instant, sleep_until};
 
 use super::protection::check_unprotected;
 use super::undelete::queue_cleanups;
@@ -174,7 +176,7 @@ impl Branches {
         transaction.prefetch(branch.key()).await?;
         // A writer that cannot be stopped is fenced all the same, and is stopped on reclaiming.
         let (end, mut readers) = self.computes.kill_while_sealing(old.id, self.seal(old)).await;
-        let (end, key) = (&end.map(|it| it.saved), &branch.key());
+        let (end, key, sealed_at) = (&end.map(|it| it.saved), &branch.key(), Instant::now());
         let earlier = &match keeps_old_state(branch) {
             true => Vec::new(),
             false => Box::pin(self.history.earlier_timelines(branch, old)).await?,
@@ -199,6 +201,10 @@ impl Branches {
                     None => self.computes.kill_readers(self.computes.readers(old.id).await?).await,
                 };
                 let ending = history::row_of(&transaction, old.reference()).await?;
+                // Such a writer has no lease by which to kill it, and may still rely on its last round.
+                if ending.has_lost_a_writer {
+                    sleep_until(sealed_at + ROUND_AGE_MAX).await;
+                }
                 let strays =
                     stray_readers(&now.name, &ending, &leased).inspect(|it| transaction.put(it));
                 queue_cleanups(&transaction, earlier);

@@ -4,6 +4,7 @@ use std::ops::ControlFlow::{Break, Continue};
 
 use futures::future::join_all;
 use silt_base::{Context, Error, ErrorKind, Result};
+use silt_wire::protocol::compute::ROUND_AGE_MAX;
 
 use super::{BranchPath, Branches};
 use crate::computes::Unlogged;
@@ -133,8 +134,13 @@ impl Branches {
                         return Err(Error::unavailable(error));
                     }
                 }
-                fenced => return fenced.map(drop),
+                Err(error) => return Err(error),
+                Ok(_) => break,
             }
+        }
+        // Until then, a writer that its host has not stopped may rely on its last round.
+        if timeline.has_lost_a_writer {
+            tokio::time::sleep(ROUND_AGE_MAX).await;
         }
         Ok(())
     }

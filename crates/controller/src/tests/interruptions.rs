@@ -13,6 +13,7 @@ use silt_base::{
 };
 use silt_wire::ComputeMode;
 use silt_wire::Role;
+use silt_wire::protocol::compute::ROUND_AGE_MAX;
 
 use super::fixture::{Fixture, START, heartbeat, kind, name};
 use crate::Controller;
@@ -286,4 +287,20 @@ async fn a_task_finishes_a_rotation_that_was_cut_short_and_spares_later_computes
     }
     let left = rows.all(Slot::of(fixture.main.id)).await.unwrap();
     assert_eq!(Vec::from_iter(left.iter().map(|slot| slot.mode)), [ComputeMode::ReadAt(Lsn(300))]);
+}
+
+#[tokio::test]
+async fn a_rotation_and_a_deletion_outlast_the_last_round_of_a_writer_that_no_host_has_stopped() {
+    let fixture = Fixture::new().await;
+    let (branches, path) = (&fixture.controller.branches, fixture.path("work"));
+    fixture.fork("work").await;
+    let timeline = branches.timeline(path).await.unwrap();
+    fixture.put(&Timeline { has_lost_a_writer: true, ..timeline }).await;
+
+    let began = std::time::Instant::now();
+    branches.rotate_passwords(path, request()).await.unwrap();
+    let rotation = began.elapsed();
+    branches.delete(path, false, request()).await.unwrap();
+    let deletion = began.elapsed() - rotation;
+    assert!(rotation.min(deletion) >= ROUND_AGE_MAX, "{rotation:?} and {deletion:?}");
 }

@@ -7,6 +7,7 @@ mod compute;
 mod control_plane;
 mod copies;
 mod costs;
+mod forwarded;
 mod log;
 mod page_servers;
 mod ports;

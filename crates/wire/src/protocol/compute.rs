@@ -14,12 +14,18 @@ use silt_base::{
 };
 
 use super::pages::Routes;
+use crate::term_port::Pass;
 use crate::transport::handover::Ticket;
-use crate::transport::{Tagged, is_local, read_message, write_message};
+use crate::transport::{Outgoing, Tagged, Version, is_local, read_message, write_message};
 use crate::{ComputeMode, Dialer, Protocol, Role, Stream, Token};
 
 /// The figure in a host's heartbeat that says how much of its processors computes use that are no forks.
 pub const PRIMARIES_BUSY_PERCENT: &str = "primaries_busy_percent";
+
+/// For how long a compute answers on the strength of a quorum round, counted from when it asked.
+/// So a deposed compute may answer for this long: a statement that is running, or a client that poses
+/// as a forwarder and does not ask the acceptors.
+pub const ROUND_AGE_MAX: Duration = Duration::from_millis(100);
 
 /// All that a host needs to run a compute without asking a controller again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -132,6 +138,36 @@ pub struct ServerLogLine {
 /// A backend's process id and then its secret, which a client quotes to cancel a statement.
 pub type CancelKey = u64;
 
+/// Names a forwarded session to its host. Only the session's forwarder knows it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionName {
+    pub host: NodeName,
+    pub compute: ComputeId,
+    /// The same for all sessions of the compute, so that it still serves once a session has ended.
+    pub secret: u128,
+    pub number: u64,
+}
+
+impl SessionName {
+    /// Whether one round of a host serves for both sessions.
+    pub fn is_on_compute_of(&self, other: &Self) -> bool {
+        (self.host, self.compute, self.secret) == (other.host, other.compute, other.secret)
+    }
+}
+
+impl std::fmt::Debug for SessionName {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "a session of compute {} on {}", self.compute, self.host)
+    }
+}
+
+/// What a forwarder needs in order to confirm the term of a session's compute.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Admission {
+    pub name: SessionName,
+    pub pass: Pass,
+}
+
 crate::service! {
     Protocol { role: Role::Compute, number: 0 };
 
@@ -188,12 +224,18 @@ crate::service! {
 
     /// From a gateway: those of the keys that an open session has, each with its compute.
     fn find_sessions(keys: Vec<CancelKey>) -> Vec<(CancelKey, ComputeId)>;
+
+    /// From a gateway: returns a new pass, if there is one, once a quorum that was asked after this
+    /// call came has confirmed the compute's term. The session's backend sends `Hold`s from now on
+    /// only if it `takes_holds`. Fails with `NotFound` if the compute is deposed or over.
+    fn confirm_session(session: SessionName, takes_holds: bool) -> Option<Pass>;
 }
 
 /// A gateway's connection to one Postgres backend.
 ///
 /// The gateway sends a [`ComputeId`] and a tagged [`SessionRequest`], and the host answers with a
 /// `Result<Option<Ticket>>`, which is `NotFound` if that compute is over or admits no clients yet.
+/// If the request `wants_pass`, a tagged `Option<Admission>` follows the ticket in that result.
 /// Without a ticket, the stream then carries Postgres's own protocol, from the answer to the
 /// request's packet on.
 ///
@@ -216,6 +258,9 @@ pub struct SessionRequest {
     pub is_app_ordinary: bool,
     /// Asks for a ticket. [`open_session`] clears it unless the host is on this machine.
     pub wants_ticket: bool,
+    /// The client is a forwarder. [`open_session`] clears it for a host of Silt 0.3.
+    #[serde(default)]
+    pub wants_pass: bool,
     /// `None` for a cancel request.
     pub client: Option<ClientInfo>,
 }
@@ -243,6 +288,8 @@ pub struct TlsInfo {
 pub struct Session {
     pub stream: Stream,
     pub ticket: Option<Ticket>,
+    /// Without it, the backend sends no `Hold`.
+    pub admission: Option<Admission>,
 }
 
 /// Takes one round trip if there is a spare connection. The inner result is the host's own answer.
@@ -252,9 +299,30 @@ pub async fn open_session(
     compute: ComputeId,
     mut request: SessionRequest,
 ) -> Result<Result<Session>> {
-    let mut stream = dialer.with_spares().dial(host, SESSION).await?.stream;
+    let Outgoing { version, mut stream } = dialer.with_spares().dial(host, SESSION).await?;
+    request.wants_pass &= version >= Version::FORWARDED_SESSIONS;
+    let wants_pass = request.wants_pass;
     request.wants_ticket &= is_local(&stream) && !planted::is_on("host-seems-remote");
     write_message(&mut stream, &(compute, Tagged(request))).await?;
-    let answer = waits::on(On::Node, read_message::<Result<_>>(&mut stream)).await?;
-    Ok(answer.map(|ticket| Session { stream, ticket }))
+    let read_answer = async {
+        match wants_pass {
+            true => read_message::<Result<_>>(&mut stream).await,
+            false => Ok(read_message::<Result<_>>(&mut stream).await?.map(|it| (it, Tagged(None)))),
+        }
+    };
+    let answer = waits::on(On::Node, read_answer).await?;
+    Ok(answer.map(|(ticket, Tagged(admission))| Session { stream, ticket, admission }))
+}
+
+/// The host's side of [`open_session`], for a session that it has admitted.
+pub async fn accept_session(
+    gateway: &mut Stream,
+    request: &SessionRequest,
+    ticket: Option<Ticket>,
+    admission: Option<Admission>,
+) -> Result<()> {
+    match request.wants_pass {
+        true => write_message(gateway, &Ok::<_, Error>((ticket, Tagged(admission)))).await,
+        false => write_message(gateway, &Ok::<_, Error>(ticket)).await,
+    }
 }

@@ -15,6 +15,11 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u32);
 
+impl Version {
+    /// From this one on, a host can admit a session for a forwarder.
+    pub const FORWARDED_SESSIONS: Self = Self(13);
+}
+
 /// All versions from `oldest` to `newest`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Versions {
@@ -25,7 +30,7 @@ pub struct Versions {
 impl Versions {
     /// What this program speaks. Raise `newest` when a released compact message changes, and keep
     /// its old form for older connections. Raising `oldest` makes an upgrade stop the whole cluster.
-    pub const SUPPORTED: Self = Self { oldest: Version(12), newest: Version(12) };
+    pub const SUPPORTED: Self = Self { oldest: Version(12), newest: Version(13) };
 
     /// The server's choice. A refusal is read at both ends, so it names them by their part.
     pub(super) fn agree_with(self, client: Self) -> Result<Version> {

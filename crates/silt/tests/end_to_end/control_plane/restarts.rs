@@ -11,6 +11,7 @@ use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
 use super::Shop;
+use crate::forwarded::by_hand::ByHand;
 use crate::tls::drivers;
 
 impl Shop {
@@ -174,6 +175,22 @@ async fn a_draining_gateway_turns_latecomers_away_only_by_closing_its_port() {
     }
     late.batch_execute("select").await.unwrap();
     drop(late);
+    shop.until_stopped("gateway-1").await;
+}
+
+#[tokio::test]
+async fn a_forwarders_idle_login_keeps_no_gateway_open_and_begins_no_session_once_the_port_is_closed()
+ {
+    let (shop, url, late) = drain_with_a_late_session().await;
+    let (mut early, mut overdue) = (ByHand::log_in(&url).await, ByHand::log_in(&url).await);
+    let _idle = ByHand::log_in(&url).await;
+    early.begin(&[("user", "app")], true).await.unwrap();
+    first_refusal(&url).await;
+    let refusal = overdue.begin(&[("user", "app")], true).await.unwrap_err();
+    assert!(refusal.contains("57P03"), "{refusal}");
+    drop(late);
+    early.query("select pg_sleep(1)").await.unwrap();
+    drop(early);
     shop.until_stopped("gateway-1").await;
 }
 

@@ -194,6 +194,7 @@ fn messages_keep_their_layout() {
     compact.add_message::<term_port::Answer>("term port's answer");
     tagged.add_message::<term_port::Pass>("forwarder's pass");
     tagged.add_message::<compute::SessionRequest>("session's request");
+    tagged.add_message::<Option<compute::Admission>>("forwarded session's admission");
     tagged.add_message::<crate::Principal>("compute's token");
 
     let newest = Versions::SUPPORTED.newest.0;

@@ -1,0 +1,39 @@
+//! Gives forwarders their passes, and asks a quorum for one that cannot reach the term ports.
+
+use silt_base::{ComputeId, Error, NodeName, Result};
+use silt_wire::protocol::compute::{Admission, SessionName};
+use silt_wire::term_port::Pass;
+
+use super::roster::Entry;
+use crate::session::{Session, over};
+
+/// Marks a session that has just been admitted, unless its compute has no pass to give.
+pub fn admit(
+    entry: &Entry,
+    (host, id): (NodeName, ComputeId),
+    session: &mut Session,
+) -> Option<Admission> {
+    let compute = entry.compute()?;
+    let pass = compute.wal.pass()?;
+    let (secret, number) = (compute.sessions.forwarded.secret, session.mark_forwarded());
+    Some(Admission { name: SessionName { host, compute: id, secret, number }, pass })
+}
+
+/// See `confirm_session` in [`silt_wire::protocol::compute`].
+pub async fn confirm(entry: &Entry, name: &SessionName, takes_holds: bool) -> Result<Option<Pass>> {
+    let compute = entry.compute().filter(|it| it.sessions.forwarded.secret == name.secret);
+    let compute = compute.ok_or_else(|| Error::not_found("the compute has had no such session"))?;
+    let forwarded = &compute.sessions.forwarded;
+    forwarded.set_holds(name.number, takes_holds);
+    let round = async {
+        let _turn = forwarded.rounds.acquire().await;
+        compute.wal.confirm().await.map_err(over)
+    };
+    tokio::select! {
+        biased;
+        confirmed = round => confirmed.map(|()| compute.wal.pass()),
+        outage = compute.wal.role.outage(compute.options.connect_patience) => {
+            Err(Error::unavailable(outage))
+        }
+    }
+}
