@@ -130,7 +130,7 @@ impl Controller {
             version: version.clone(),
             marks: Marks::new(shared.rows.clone()),
             empty_images: from_shared!(shared, EmptyImages { rows, objects; default_postgres: options.default_postgres, turn: Arc::default() }),
-            transfers: shared.transfers(options),
+            transfers: shared.transfers(options, version.clone()),
             waker: shared.waker(&node, logins.clone(), version),
             uploader: uploader.clone(),
             rescuer: from_shared!(shared, Rescuer { rows, nodes, memberships, shards, history, computes, branches, objects; uploader }),
@@ -237,9 +237,9 @@ impl Shared {
         })
     }
 
-    fn transfers(&self, options: &Options) -> Transfers {
+    fn transfers(&self, options: &Options, version: Arc<VersionKeeper>) -> Transfers {
         let (places, directories_max) = (Default::default(), options.loaded_databases_max as usize);
-        from_shared!(self, Transfers { rows, objects, leases, history, branches, tenants; places, directories_max })
+        from_shared!(self, Transfers { rows, objects, leases, history, branches, tenants; version, places, directories_max })
     }
 
     fn uploader(&self) -> Uploader {

@@ -12,8 +12,8 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use silt_base::{
-    Change, Error, Generation, ImageId, Key, Lsn, Replay, Result, Retention, Shard, TenantId,
-    TimelineId, Value,
+    Change, ClusterVersion, Error, Generation, ImageId, Key, Lsn, Replay, Result, Retention, Shard,
+    TenantId, TimelineId, Value,
 };
 use silt_layers::{
     Batch, ImageWriter, Options, Origin, Owner, Store, Timeline, TimelineName, scrub_timeline,
@@ -22,6 +22,7 @@ use silt_layers::{
 use silt_objects::Objects;
 
 const PAGES: u32 = 400_000;
+const VERSION: ClusterVersion = ClusterVersion::LARGE_TENANTS;
 const START: Lsn = Lsn(1);
 const LATENCY: Duration = Duration::from_millis(20);
 
@@ -47,7 +48,8 @@ async fn main() -> Result<()> {
     options.tuning.merge_width = 1000;
     (options.tuning.memtable_bytes, options.unflushed_bytes) = (512 << 20, 2 << 30);
     let store = Store::new(objects.clone(), Arc::new(OnlyImages), options)?;
-    ImageWriter::new(objects.clone(), ImageId(1)).finish(START).await?;
+    store.set_cluster_version(VERSION);
+    ImageWriter::new(objects.clone(), ImageId(1), VERSION).finish(START).await?;
     let image = Origin::Image(store.image(ImageId(1)).await?);
 
     let timeline = store.timeline(name(), image.clone()).await?;

@@ -12,7 +12,8 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rand::Rng;
 use rustix::time::{ClockId, clock_gettime};
 use silt_base::{
-    Change, Generation, ImageId, Key, Lsn, Replay, Result, Shard, TenantId, TimelineId, Value,
+    Change, ClusterVersion, Generation, ImageId, Key, Lsn, Replay, Result, Shard, TenantId,
+    TimelineId, Value,
 };
 use silt_layers::{
     Batch, ImageWriter, Options, Origin, Owner, Store, Timeline, TimelineName, scrub_timeline,
@@ -25,6 +26,7 @@ const PAGE_BYTES: usize = 8192;
 const RECORD_BYTES: usize = 64;
 const RECORDS: u64 = 3_000_000;
 const READS: u64 = 200_000;
+const VERSION: ClusterVersion = ClusterVersion::LARGE_TENANTS;
 const START: Lsn = Lsn(8);
 const BOOKKEEPING: Key = Key { kind: 1, ..Key::MIN };
 
@@ -48,6 +50,7 @@ async fn main() -> Result<()> {
     let mut options = Options::new(directory.path().join("local"));
     options.memory_cache_bytes = 4 << 30;
     let store = Store::new(objects.clone(), Arc::new(Patching), options)?;
+    store.set_cluster_version(VERSION);
     let image = Origin::Image(store.image(write_image(&objects).await?).await?);
     let timeline = store.timeline(name(), image.clone()).await?;
     let owner = own(&timeline).await?;
@@ -135,7 +138,7 @@ fn thread_time() -> Duration {
 
 async fn write_image(objects: &Objects) -> Result<ImageId> {
     let id = ImageId::generate();
-    let mut writer = ImageWriter::new(objects.clone(), id);
+    let mut writer = ImageWriter::new(objects.clone(), id, VERSION);
     for block in 0..PAGES {
         writer.put(key(block), &rows(PAGE_BYTES)).await?;
     }

@@ -7,7 +7,7 @@ mod pieces;
 
 use std::sync::Arc;
 
-use silt_base::{Error, ErrorKind, ImageId, Key, Lsn, Result, Shard};
+use silt_base::{ClusterVersion, Error, ErrorKind, ImageId, Key, Lsn, Result, Shard};
 use silt_objects::Objects;
 
 pub use self::pieces::{ImagePiece, join_pieces, stored_pieces};
@@ -67,12 +67,18 @@ pub struct ImageWriter {
 }
 
 impl ImageWriter {
-    pub fn new(objects: Objects, id: ImageId) -> Self {
-        Self::with_tuning(objects, id, Tuning::default())
+    /// Every node of a cluster at `version` can read the image.
+    pub fn new(objects: Objects, id: ImageId, version: ClusterVersion) -> Self {
+        Self::with_tuning(objects, id, version, Tuning::default())
     }
 
-    pub fn with_tuning(objects: Objects, id: ImageId, tuning: Tuning) -> Self {
-        let run = RunWriter::new(tuning, Shard::WHOLE, Vec::new());
+    pub fn with_tuning(
+        objects: Objects,
+        id: ImageId,
+        version: ClusterVersion,
+        tuning: Tuning,
+    ) -> Self {
+        let run = RunWriter::new(tuning, version, Shard::WHOLE, Vec::new());
         Self {
             objects,
             id,

@@ -59,6 +59,8 @@ pub struct Tuning {
     pub memtable_bytes: usize,
     /// The unit of compression and of the memory cache, before compression.
     pub block_bytes: usize,
+    /// The most that the rows of a directory's page take. A look-up reads one page of keys.
+    pub page_bytes: usize,
     /// The size of a layer, after compression.
     pub layer_bytes: usize,
     /// The unit of the disk cache and of reads from object storage.
@@ -81,6 +83,7 @@ impl Default for Tuning {
             chain_max: 64,
             memtable_bytes: 64 * MIB,
             block_bytes: 16 * KIB,
+            page_bytes: 4 * KIB,
             layer_bytes: 16 * MIB,
             chunk_bytes: 128 * KIB,
             merge_width: 6,

@@ -1,11 +1,12 @@
 //! The store: what all timelines and images of one process share.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use silt_base::{Error, ImageId, Replay, Result, Shard, TenantId, TimelineId};
+use silt_base::{ClusterVersion, Error, ImageId, Replay, Result, Shard, TenantId, TimelineId};
 use silt_objects::{Hedge, Objects};
 
 use crate::background::{Budget, Threads, Turns};
@@ -48,6 +49,14 @@ pub struct Shared {
     pub prefetch_turns: Turns,
     pub manifest_hedge: Hedge,
     images: Mutex<HashMap<ImageId, Weak<Core>>>,
+    cluster_version: AtomicU32,
+}
+
+impl Shared {
+    /// It decides which formats are written.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        ClusterVersion(self.cluster_version.load(Relaxed))
+    }
 }
 
 impl Store {
@@ -75,10 +84,16 @@ impl Store {
             prefetch_turns: Turns::new(PREFETCHES_AT_ONCE),
             manifest_hedge: Hedge::default(),
             images: Mutex::default(),
+            cluster_version: AtomicU32::default(),
             objects,
             replay,
             tuning,
         })))
+    }
+
+    /// Lets the store write the formats of `version`. Until then it writes what every release reads.
+    pub fn set_cluster_version(&self, version: ClusterVersion) {
+        self.0.cluster_version.store(version.0, Relaxed);
     }
 
     /// Opens a finished image, or shares the handle of one that is open.

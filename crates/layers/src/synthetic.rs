@@ -3,7 +3,7 @@
 use silt_base::{Key, Lsn, Result};
 use silt_objects::Objects;
 
-use crate::format::{Extent, LayerId, LayerRecord, Manifest, OwnerEpoch, RunRecord};
+use crate::format::{Extent, IndexRecord, LayerId, LayerRecord, Manifest, OwnerEpoch, RunRecord};
 use crate::storage::{Home, ManifestName};
 use crate::{TimelineName, Tuning};
 
@@ -45,5 +45,6 @@ fn layer(name: TimelineName, object: u32, newest: Lsn, bytes: u64) -> LayerRecor
         has_erasures: false,
         raw_bytes: bytes + u64::from(block) % bytes,
         directory: Extent { offset: bytes - u64::from(length), length, checksum },
+        index: Some(IndexRecord { length: length / 64, checksum: rand::random() }),
     }
 }

@@ -48,7 +48,16 @@ pub struct Tag(NonZeroU16);
 impl Tag {
     pub fn of(position: Lsn) -> Self {
         let mixed = position.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 48;
-        Self(NonZeroU16::new(mixed as u16).unwrap_or(NonZeroU16::MIN))
+        Self::from_bits(mixed as u16)
+    }
+
+    pub fn from_bits(bits: u16) -> Self {
+        Self(NonZeroU16::new(bits).unwrap_or(NonZeroU16::MIN))
+    }
+
+    /// Never zero.
+    pub fn to_bits(self) -> u16 {
+        self.0.get()
     }
 }
 

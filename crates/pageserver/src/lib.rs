@@ -30,6 +30,7 @@ mod restores;
 mod service;
 mod tenants;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,11 +83,21 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
         error = restores.until_restored(&node, &objects) => Err(error),
         never = housekeeping::run(&node, &open_timelines, &options) => match never {},
         never = memory::keep_below(options.memory_limit(), store.clone()) => match never {},
+        never = follow_cluster_version(&node, &store) => match never {},
         never = housekeeping::shed(store.clone()) => match never {},
     };
     // Saves which shards have become resident in the last few seconds.
     let _ = tokio::task::spawn_blocking(move || store.shed()).await;
     served
+}
+
+/// Until a controller has answered, the store writes what every release reads.
+async fn follow_cluster_version(node: &Node, store: &Store) -> Infallible {
+    let mut version = node.controllers().watch_cluster_version();
+    loop {
+        store.set_cluster_version(version.borrow_and_update().unwrap_or_default());
+        version.changed().await.expect("the node has the sender");
+    }
 }
 
 /// Learns where the acceptors are, in case the disk is empty and no controller answers. Until one

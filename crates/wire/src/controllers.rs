@@ -85,6 +85,11 @@ impl Controllers {
         *self.cluster_version.borrow()
     }
 
+    /// As [`Self::cluster_version`], for one who has to learn of a change.
+    pub fn watch_cluster_version(&self) -> watch::Receiver<Option<ClusterVersion>> {
+        self.cluster_version.subscribe()
+    }
+
     /// Returns once a controller has told of a version that this program does not support.
     pub async fn until_version_is_unsupported(&self) -> Error {
         let mut changes = self.cluster_version.subscribe();

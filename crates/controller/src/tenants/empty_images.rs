@@ -2,7 +2,7 @@
 //! asked for. Each takes an `initdb`, and is then kept for good.
 
 use silt_api::CreateTenant;
-use silt_base::{Error, ImageId, PostgresVersion, Result};
+use silt_base::{ClusterVersion, Error, ImageId, PostgresVersion, Result};
 use silt_layers::ImageWriter;
 use silt_objects::Objects;
 use silt_postgres::image::{DirectoryImage, IcuLocale};
@@ -73,7 +73,8 @@ pub async fn write_empty_image(
     let write = tokio::task::spawn_blocking(move || {
         let directory = DirectoryImage::initdb(postgres, locale.as_ref())?;
         let image = Image { id: ImageId::generate(), position: directory.position(), postgres };
-        let mut writer = ImageWriter::new(objects, image.id);
+        // It is small, and the first is made before the cluster has a version.
+        let mut writer = ImageWriter::new(objects, image.id, *ClusterVersion::SUPPORTED.start());
         for entry in directory {
             let (key, value) = entry?;
             runtime.block_on(writer.put(key, &value))?;

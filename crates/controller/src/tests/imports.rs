@@ -65,7 +65,8 @@ async fn pieces_may_come_twice_in_any_order_and_to_any_controller() {
     assert_eq!(one.resume_import(id).await.unwrap().pieces, [1]);
     assert_eq!(count(one, id, "layers").await, 1);
 
-    let mut of_dead_controller = ImageWriter::new(one.objects.clone(), id);
+    let mut of_dead_controller =
+        ImageWriter::new(one.objects.clone(), id, silt_base::ClusterVersion::LARGE_TENANTS);
     of_dead_controller.put(Key::MIN, b"page").await.unwrap();
     of_dead_controller.into_piece().await.unwrap();
     one.import_piece(id, 0, body(frames(0..5))).await.unwrap();

@@ -43,7 +43,7 @@ impl Transfers {
     ) -> Result<()> {
         let _place = self.places.wait_for_piece().await;
         self.leases.renew_import(id).await?;
-        let writer = ImageWriter::new(self.objects.clone(), id);
+        let writer = ImageWriter::new(self.objects.clone(), id, self.version.read().await?);
         let (writer, mut outcome) = write_frames(writer, body).await;
         let piece = writer.into_piece().await;
         if outcome.is_ok() {

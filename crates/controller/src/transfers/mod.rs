@@ -14,6 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::branches::Branches;
 use crate::history::History;
+use crate::migrations::VersionKeeper;
 use crate::rows::Rows;
 use crate::tenants::Tenants;
 
@@ -31,6 +32,7 @@ pub struct Transfers {
     pub history: Arc<History>,
     pub branches: Arc<Branches>,
     pub tenants: Arc<Tenants>,
+    pub version: Arc<VersionKeeper>,
     pub places: Places,
     /// For the databases and tablespaces of an export.
     pub directories_max: usize,

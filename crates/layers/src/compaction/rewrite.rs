@@ -66,7 +66,12 @@ impl<'a> Output<'a> {
             turn: Some(destination.take_turn(core).await),
             core,
             destination,
-            writer: RunWriter::new(core.shared.tuning, core.shard(), erasures),
+            writer: RunWriter::new(
+                core.shared.tuning,
+                core.shared.cluster_version(),
+                core.shard(),
+                erasures,
+            ),
             // A larger merge would empty the disk cache.
             is_hot: bytes <= core.shared.cache.chunks.unpinned_bytes() / 4,
         }
@@ -115,7 +120,7 @@ impl Destination<'_> {
             }
             Self::Objects(uploads) => {
                 if is_hot {
-                    core.shared.cache.keep_directory(core.home, layer.record.id, layer.directory);
+                    core.shared.cache.keep_directory(core.home, &layer);
                 }
                 uploads.put(layer.record, layer.bytes, is_hot).await
             }

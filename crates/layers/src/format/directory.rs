@@ -1,47 +1,47 @@
 //! A layer's directory: its keys, its erasures, and where its blocks are.
 //!
-//! It lists every key, at about ten bytes each. So it is a filter without false positives, it
-//! answers scans, and it tells ingest how long a key's chain is, all without reading a block.
+//! It lists every key. So it is a filter without false positives, it answers scans, and it tells
+//! ingest how long a key's chain is, all without reading a block.
+//!
+//! This is the decoded form, for writers and for whoever goes through all of a layer. Look-ups use
+//! the [`Index`].
 
 use std::ops::Range;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use silt_base::{Error, Key, KeyRange, Lsn, Result};
+use silt_base::{Key, KeyRange, Lsn, Result};
 
-use super::{Extent, decode_versioned, encode_versioned};
-use crate::erasures::{Erasure, Erasures, Gathered};
+use super::{Extent, Index, legacy};
+use crate::erasures::Erasures;
 use crate::version::Tag;
 
-/// It covers the layer's blocks too. Version 1 differs only in its erasures: see [`join_pieces`].
-const VERSION: u8 = 2;
-
 /// Keys are numbered from zero in ascending order.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Directory {
     /// Each stretch of keys that differ only in their last field: its first key, and that key's
     /// number.
-    stretches: Vec<(Key, u32)>,
+    pub(super) stretches: Vec<(Key, u32)>,
     /// The last field of each key.
-    suffixes: Vec<u32>,
+    pub(super) suffixes: Vec<u32>,
     pub(super) links: Vec<Links>,
     pub blocks: Vec<BlockStart>,
-    /// Stored after the other fields, as a sorted list.
-    #[serde(skip)]
     pub erasures: Erasures,
 }
 
 /// How one key's versions in this layer join those in others.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Links {
     /// The version that the first one applies to.
     pub follows: Option<Tag>,
     pub last: Tag,
     /// At least the records that a read of the last one replays.
     pub depth: Option<u8>,
+    /// All are deltas, so a read that gets here needs older layers too. Old directories do not say.
+    #[serde(skip)]
+    pub has_only_deltas: bool,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockStart {
     pub key_number: u32,
     /// The first position in the block if it continues a key of the block before, or else zero.
@@ -58,16 +58,16 @@ impl Directory {
         self.links.push(links);
     }
 
-    pub(super) fn encode(&self) -> Vec<u8> {
-        encode_versioned(VERSION, &(self, self.erasures.sorted()))
+    /// Decodes a stored directory of any version.
+    pub fn decode(encoded: &[u8]) -> Result<Self> {
+        match legacy::is_legacy(encoded) {
+            true => legacy::decode(encoded),
+            false => Index::decode_whole(encoded),
+        }
     }
 
-    pub fn decode(encoded: &[u8]) -> Result<Self> {
-        let (version, serialized) = decode_versioned(VERSION, encoded)?;
-        let rest = &mut serialized.as_slice();
-        let directory = take(rest)?;
-        let erasures = if version == 1 { join_pieces(rest)? } else { take(rest)? };
-        Ok(Self { erasures: erasures.into(), ..directory })
+    pub(super) fn keys(&self) -> impl Iterator<Item = (Key, Links)> {
+        (0..self.key_count()).map(|number| (self.key(number), self.links(number)))
     }
 
     pub fn weight(&self) -> usize {
@@ -109,61 +109,8 @@ impl Directory {
         let start = self.search(*range.start()).unwrap_or_else(|number| number);
         start..self.search(*range.end()).map_or_else(|number| number, |number| number + 1)
     }
-
-    /// The blocks that may hold a key's versions at or before `at`, newest first.
-    pub fn blocks_of(&self, key_number: u32, at: Lsn) -> impl Iterator<Item = usize> {
-        let begun_by = |position| {
-            let start = |block: &BlockStart| (block.key_number, block.resumes_at);
-            self.blocks.partition_point(|block| start(block) <= (key_number, position))
-        };
-        (begun_by(Lsn::ZERO).saturating_sub(1)..begun_by(at)).rev()
-    }
 }
 
 fn in_one_stretch(first: Key, key: Key) -> bool {
     Key { block: first.block, ..key } == first
-}
-
-/// Version 1 cut erasures into disjoint pieces, each with the positions of all that cover it. They
-/// are read one at a time, as together they can be the square of what they stand for.
-fn join_pieces(rest: &mut &[u8]) -> Result<Vec<Erasure>> {
-    let mut gathered = Gathered::default();
-    for _ in 0..take::<usize>(rest)? {
-        let (first, last, positions): (Key, Key, Vec<Lsn>) = take(rest)?;
-        positions.into_iter().for_each(|position| gathered.add(Erasure { first, last, position }));
-    }
-    Ok(gathered.finish())
-}
-
-fn take<T: DeserializeOwned>(rest: &mut &[u8]) -> Result<T> {
-    let value;
-    (value, *rest) = postcard::take_from_bytes(rest).map_err(Error::damaged)?;
-    Ok(value)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-
-    use super::*;
-
-    #[test]
-    fn the_pieces_of_version_1_are_joined_again() {
-        let key = |block| Key { block, ..Key::MIN };
-        // Fifty erasures of all the blocks, and one of every other block at position 100.
-        let positions = |block| (1..=50).chain((block % 2 == 1).then_some(100)).map(Lsn).collect();
-        let pieces: BTreeMap<Key, (Key, Vec<Lsn>)> =
-            (0..20).map(|block| (key(block), (key(block), positions(block)))).collect();
-        let mut directory = Directory::default();
-        directory.push_key(key(3), Links { follows: None, last: Tag::of(Lsn(7)), depth: None });
-        let encoded = encode_versioned(1, &(directory, pieces, 1010usize));
-
-        let old = Directory::decode(&encoded).unwrap();
-        for directory in [Directory::decode(&old.encode()).unwrap(), old] {
-            assert_eq!((directory.search(key(3)), directory.erasures.iter().count()), (Ok(0), 60));
-            let latest = |block, at| directory.erasures.latest(key(block), Lsn(at));
-            assert_eq!([latest(3, 100), latest(4, 100)], [Some(Lsn(100)), Some(Lsn(50))]);
-            assert_eq!([latest(19, 7), latest(20, 7)], [Some(Lsn(7)), None]);
-        }
-    }
 }

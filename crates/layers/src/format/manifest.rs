@@ -10,12 +10,23 @@ use serde::{Deserialize, Serialize};
 use silt_base::{Error, Generation, Key, KeyRange, KeySet, Lsn, Result, Retention, Shard};
 use silt_objects::seal;
 
-use super::{Extent, deserialize, serialize, unseal, with_checksum, with_version};
+use super::{Extent, deserialize, deserialize_all, serialize, unseal, with_checksum, with_version};
 
 /// Version 1 had one survey for all keys, and ended there.
 const VERSION: u8 = 2;
 /// Adds `last_kept`, and is used only if that is set. A reader that overlooked it would give stale values.
 const VERSION_WITH_END: u8 = 3;
+/// Adds a list of [`Addition`]s, and is used only if one of them is more than `last_kept`. Only a
+/// cluster at [`silt_base::ClusterVersion::LARGE_TENANTS`] makes such.
+const VERSION_WITH_ADDITIONS: u8 = 4;
+
+/// What version 2 has no field for. A reader refuses a variant that it does not know.
+#[derive(Serialize, Deserialize)]
+enum Addition {
+    LastKept(Lsn),
+    /// The [`LayerRecord::index`] of every layer, run by run.
+    Indexes(Vec<Option<IndexRecord>>),
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -81,6 +92,16 @@ pub struct LayerRecord {
     pub raw_bytes: u64,
     /// The directory ends the layer.
     pub directory: Extent,
+    /// `None` if the directory is in a format without pages. Only [`Manifest::encode`] stores this.
+    #[serde(skip)]
+    pub index: Option<IndexRecord>,
+}
+
+/// The first bytes of a directory, which say where its pages are.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IndexRecord {
+    pub length: u32,
+    pub checksum: u32,
 }
 
 /// What cleanup learnt when it last read a section, so that it can tell when reading it again
@@ -102,10 +123,31 @@ impl Manifest {
     }
 
     fn fields(&self) -> (u8, Vec<u8>) {
+        let layers = self.runs.iter().flat_map(|run| &run.layers);
+        let indexes = Vec::from_iter(layers.map(|layer| layer.index));
+        if indexes.iter().any(Option::is_some) {
+            let mut additions = vec![Addition::Indexes(indexes)];
+            additions.extend(self.last_kept.map(Addition::LastKept));
+            return (VERSION_WITH_ADDITIONS, serialize(&(self, additions)));
+        }
         match self.last_kept {
             None => (VERSION, serialize(self)),
             Some(last_kept) => (VERSION_WITH_END, serialize(&(self, last_kept))),
         }
+    }
+
+    fn with(mut self, addition: Addition) -> Result<Self> {
+        match addition {
+            Addition::LastKept(last_kept) => self.last_kept = Some(last_kept),
+            Addition::Indexes(indexes) => {
+                let layers = Vec::from_iter(self.runs.iter_mut().flat_map(|run| &mut run.layers));
+                if layers.len() != indexes.len() {
+                    return Err(Error::damaged("it has not one index for each layer"));
+                }
+                layers.into_iter().zip(indexes).for_each(|(layer, index)| layer.index = index);
+            }
+        }
+        Ok(self)
     }
 
     pub fn is_same_as(&self, other: &Self) -> bool {
@@ -113,7 +155,12 @@ impl Manifest {
     }
 
     pub fn decode(place: &Path, bytes: &[u8]) -> Result<Self> {
-        let (version, serialized) = unseal(VERSION_WITH_END, bytes)?;
+        let (version, serialized) = unseal(VERSION_WITH_ADDITIONS, bytes)?;
+        if version == VERSION_WITH_ADDITIONS {
+            let (manifest, additions): (Self, Vec<Addition>) =
+                deserialize_all(seal::strip(place, &serialized)?)?;
+            return additions.into_iter().try_fold(manifest, Self::with);
+        }
         if version == VERSION_WITH_END {
             let (manifest, last_kept) = deserialize(seal::strip(place, &serialized)?)?;
             return Ok(Self { last_kept: Some(last_kept), ..manifest });
@@ -165,6 +212,13 @@ impl LayerRecord {
         self.first..=self.last
     }
 
+    /// What a look-up reads first: the index, or else the whole directory.
+    pub fn index_extent(&self) -> Extent {
+        let extent =
+            |IndexRecord { length, checksum }| Extent { length, checksum, ..self.directory };
+        self.index.map_or(self.directory, extent)
+    }
+
     /// The size in storage.
     pub fn bytes(&self) -> u64 {
         self.directory.range().end
@@ -186,6 +240,37 @@ mod tests {
     }
 
     #[test]
+    fn only_a_layer_with_an_index_makes_a_manifest_one_that_release_0_3_refuses() {
+        let (place, key) = (&Path::from("a"), Key::MIN);
+        let layer = |index| LayerRecord {
+            id: LayerId::generate(),
+            shard: Shard::WHOLE,
+            owner_epoch: OwnerEpoch::default(),
+            first: key,
+            last: key,
+            resumes_at: Lsn::ZERO,
+            newest: Lsn(5),
+            has_erasures: false,
+            raw_bytes: 9,
+            directory: Extent { offset: 100, length: 50, checksum: 1 },
+            index,
+        };
+        let paged = Some(IndexRecord { length: 20, checksum: 2 });
+        for (index, last_kept, version) in
+            [(None, None, 2), (None, Some(Lsn(6)), 3), (paged, None, 4), (paged, Some(Lsn(6)), 4)]
+        {
+            let run = |layers| RunRecord { after: Lsn::ZERO, upto: Lsn(7), layers };
+            let runs = vec![run(vec![layer(None)]), run(vec![layer(index), layer(None)])];
+            let manifest = Manifest { runs, last_kept, ..Manifest::default() };
+            let encoded = manifest.encode(place);
+            assert_eq!(encoded[0], version);
+            let decoded = Manifest::decode(place, &encoded).unwrap();
+            assert_eq!(format!("{decoded:?}"), format!("{manifest:?}"));
+            assert!(Manifest::decode(&"b".into(), &encoded).is_err());
+        }
+    }
+
+    #[test]
     fn damage_and_unknown_versions_are_refused() {
         let place = &Path::from("a");
         let encoded = Manifest { position: Lsn(77), ..Manifest::default() }.encode(place);
@@ -197,8 +282,8 @@ mod tests {
             assert!(Manifest::decode(place, &encoded[..index]).is_err());
         }
         let mut future = encoded[..encoded.len() - 4].to_vec();
-        future[0] = 4;
+        future[0] = 5;
         future.extend(checksum(&future).to_le_bytes());
-        assert!(Manifest::decode(place, &future).unwrap_err().to_string().contains("format 4"));
+        assert!(Manifest::decode(place, &future).unwrap_err().to_string().contains("format 5"));
     }
 }

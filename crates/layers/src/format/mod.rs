@@ -1,12 +1,17 @@
 //! The stored formats. Nothing here does I/O.
 //!
 //! A layer is a sequence of compressed blocks followed by its directory. Checksums form a tree: a
-//! manifest holds its own and that of each directory, and a directory holds that of each block. So
-//! bytes that are intact but come from the wrong place fail their check too.
+//! manifest holds its own and those of each directory and of its index, an index holds that of each
+//! page, and the directory has that of each block. So bytes that are intact but come from the wrong
+//! place fail their check too.
 
 mod block;
 mod directory;
+mod index;
+mod legacy;
 mod manifest;
+mod page;
+mod table;
 mod writer;
 
 use std::ops::Range;
@@ -17,7 +22,12 @@ use silt_base::{Error, Result, checksum};
 
 pub use block::Block;
 pub use directory::Directory;
-pub use manifest::{LayerId, LayerRecord, Manifest, OwnerEpoch, RunRecord, Survey, Surveys};
+pub use index::{Index, Listed};
+pub use manifest::{
+    IndexRecord, LayerId, LayerRecord, Manifest, OwnerEpoch, RunRecord, Survey, Surveys,
+};
+pub use page::Page;
+pub use table::{Lacking, PagePlace, Pages};
 pub use writer::{NewLayer, RunWriter, raw_size};
 
 /// A stretch of a layer, and the checksum of its bytes.
@@ -74,11 +84,15 @@ fn decode_versioned(newest: u8, bytes: &[u8]) -> Result<(u8, Vec<u8>)> {
         Some((version, body)) if (1..=newest).contains(version) => {
             Ok((*version, decompress(body)?))
         }
-        Some((version, _)) => Err(Error::damaged(format_args!(
-            "it is in format {version}, and this release reads only up to format {newest}"
-        ))),
+        Some((version, _)) => Err(too_new(*version, newest)),
         None => Err(Error::damaged("it is empty")),
     }
+}
+
+fn too_new(version: u8, newest: u8) -> Error {
+    Error::damaged(format_args!(
+        "it is in format {version}, and this release reads only up to format {newest}"
+    ))
 }
 
 /// A whole file or object: a version, `value`, and a checksum of both.
@@ -105,4 +119,17 @@ fn unseal(newest: u8, bytes: &[u8]) -> Result<(u8, Vec<u8>)> {
 
 fn deserialize<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(Error::damaged)
+}
+
+/// Deserializes the next value of `rest`.
+fn take<T: DeserializeOwned>(rest: &mut &[u8]) -> Result<T> {
+    let value;
+    (value, *rest) = postcard::take_from_bytes(rest).map_err(Error::damaged)?;
+    Ok(value)
+}
+
+/// Refuses bytes after the value.
+fn deserialize_all<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T> {
+    let value = take(&mut bytes)?;
+    bytes.is_empty().then_some(value).ok_or_else(|| Error::damaged("it has bytes after its end"))
 }

@@ -1,16 +1,16 @@
 //! Turns an ordered stream of versions into the layers of a run.
 
 use bytes::Bytes;
-use silt_base::{Key, Lsn, Shard};
+use silt_base::{ClusterVersion, Key, Lsn, Shard, checksum};
 
 use super::block::BlockBuilder;
 use super::directory::{BlockStart, Directory, Links};
-use super::{Extent, LayerId, LayerRecord, OwnerEpoch};
+use super::{Extent, Index, IndexRecord, LayerId, LayerRecord, OwnerEpoch, legacy};
 use crate::Tuning;
 use crate::erasures::{Erasure, predecessor};
-use crate::version::{Entry, Tag};
+use crate::version::{Entry, Kind, Tag};
 
-/// These keep a directory, which is loaded whole, to a few hundred kilobytes.
+/// These keep a directory, which merges decode whole, to a few hundred kilobytes.
 const LAYER_KEYS_MAX: usize = 32 << 10;
 const LAYER_BLOCKS_MAX: usize = 4 << 10;
 /// What an erasure is reckoned at. The 16,384 of a default layer take 3 MiB of memory.
@@ -31,13 +31,19 @@ pub fn raw_size(value: &[u8]) -> u64 {
 /// A finished layer that is stored nowhere yet.
 pub struct NewLayer {
     pub record: LayerRecord,
-    pub directory: Directory,
     pub bytes: Bytes,
+}
+
+impl NewLayer {
+    pub fn directory_bytes(&self) -> &[u8] {
+        &self.bytes[self.record.directory.offset as usize..]
+    }
 }
 
 /// Holds one layer in memory at a time.
 pub struct RunWriter {
     tuning: Tuning,
+    cluster_version: ClusterVersion,
     shard: Shard,
     /// The erasures that begin after every key so far, the nearest last.
     upcoming: Vec<Erasure>,
@@ -59,10 +65,16 @@ struct LayerBuilder {
 }
 
 impl RunWriter {
-    pub fn new(tuning: Tuning, shard: Shard, mut erasures: Vec<Erasure>) -> Self {
+    /// It writes the newest format that every node of a cluster at `cluster_version` reads.
+    pub fn new(
+        tuning: Tuning,
+        cluster_version: ClusterVersion,
+        shard: Shard,
+        mut erasures: Vec<Erasure>,
+    ) -> Self {
         erasures.sort_unstable_by(|one, other| other.cmp(one));
         let (begun, layer) = Default::default();
-        Self { tuning, shard, upcoming: erasures, begun, layer }
+        Self { tuning, cluster_version, shard, upcoming: erasures, begun, layer }
     }
 
     /// A layer that is full before `next`. Call it until there is none, and then [`Self::push`].
@@ -143,6 +155,7 @@ impl RunWriter {
         });
         let written = layer.last_key.map(|last| directory.key(0)..=last);
         let ranges = || directory.erasures.iter().map(|it| it.range()).chain(written.clone());
+        let (encoded, index) = self.encode(&directory);
         let record = LayerRecord {
             id: LayerId::generate(),
             shard: self.shard,
@@ -153,9 +166,19 @@ impl RunWriter {
             newest: layer.newest,
             has_erasures: !directory.erasures.is_empty(),
             raw_bytes: layer.raw_bytes,
-            directory: Extent::append(&mut bytes, &directory.encode()),
+            directory: Extent::append(&mut bytes, &encoded),
+            index,
         };
-        Some(NewLayer { record, directory, bytes: bytes.into() })
+        Some(NewLayer { record, bytes: bytes.into() })
+    }
+
+    fn encode(&self, directory: &Directory) -> (Vec<u8>, Option<IndexRecord>) {
+        if self.cluster_version < ClusterVersion::LARGE_TENANTS {
+            return (legacy::encode(directory), None);
+        }
+        let (encoded, length) = Index::encode(directory, self.tuning.page_bytes);
+        let index = IndexRecord { length: length as u32, checksum: checksum(&encoded[..length]) };
+        (encoded, Some(index))
     }
 }
 
@@ -163,9 +186,15 @@ impl LayerBuilder {
     fn push(&mut self, entry: &Entry<impl AsRef<[u8]>>, block_bytes: usize) {
         let (value, last, depth) = (entry.bytes.as_ref(), Tag::of(entry.position), entry.depth);
         let continues = self.last_key.replace(entry.key) == Some(entry.key);
+        let (follows, has_only_deltas) = (entry.follows, entry.kind == Kind::Delta);
         match self.directory.links.last_mut() {
-            Some(links) if continues => *links = Links { last, depth, ..*links },
-            _ => self.directory.push_key(entry.key, Links { follows: entry.follows, last, depth }),
+            Some(links) if continues => {
+                (links.last, links.depth) = (last, depth);
+                links.has_only_deltas &= has_only_deltas;
+            }
+            _ => {
+                self.directory.push_key(entry.key, Links { follows, last, depth, has_only_deltas })
+            }
         }
         let key_number = self.directory.key_count() - 1;
         if self.block.weight() >= block_bytes * if continues { ONE_KEY_STRETCH } else { 1 } {
@@ -193,14 +222,15 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::version::Kind;
+
+    const PAGED: ClusterVersion = ClusterVersion::LARGE_TENANTS;
 
     #[test]
     fn a_full_layer_takes_little_more_memory_than_its_size() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         for layer_bytes in [1 << 20, 3 << 19] {
             let tuning = Tuning { layer_bytes, ..Tuning::default() };
-            let mut writer = RunWriter::new(tuning, Shard::WHOLE, Vec::new());
+            let mut writer = RunWriter::new(tuning, PAGED, Shard::WHOLE, Vec::new());
             let layer = (0..).find_map(|block| {
                 let (key, position, kind) = (Key { block, ..Key::MIN }, Lsn(1), Kind::Image);
                 let bytes: [u8; 1000] = random.random();
@@ -224,7 +254,8 @@ mod tests {
             Erasure { first: one.min(other), last: one.max(other), position }
         }));
         let tuning = Tuning { layer_bytes: 1, block_bytes: 1, ..Tuning::default() };
-        let (mut writer, mut layers) = (RunWriter::new(tuning, Shard::WHOLE, list.clone()), vec![]);
+        let (mut writer, mut layers) =
+            (RunWriter::new(tuning, PAGED, Shard::WHOLE, list.clone()), vec![]);
         for key in (0..50).step_by(7).map(key) {
             let (position, kind) = (Lsn(100), Kind::Image);
             let entry = Entry { key, position, kind, bytes: [7], follows: None, depth: Some(0) };
@@ -233,15 +264,17 @@ mod tests {
         }
         layers.extend(writer.finish());
         assert!(layers.len() > 3 && layers.is_sorted_by(|a, b| a.record.last < b.record.first));
+        let decode = |it: &NewLayer| Directory::decode(it.directory_bytes()).unwrap();
+        let directories = Vec::from_iter(layers.iter().map(decode));
 
         for (key, at) in (0..52).flat_map(|block| (0..100).map(move |at| (key(block), Lsn(at)))) {
             let covering = list.iter().filter(|it| it.range().contains(&key) && it.position <= at);
             let latest = covering.map(|it| it.position).max();
-            for NewLayer { record, directory, .. } in &layers {
+            for (NewLayer { record, .. }, directory) in layers.iter().zip(&directories) {
                 let inside = latest.filter(|_| (record.first..=record.last).contains(&key));
                 assert_eq!(directory.erasures.latest(key, at), inside);
             }
-            let found = layers.iter().filter_map(|it| it.directory.erasures.latest(key, at));
+            let found = directories.iter().filter_map(|it| it.erasures.latest(key, at));
             assert_eq!(found.max(), latest);
         }
     }

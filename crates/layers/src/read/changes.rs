@@ -121,7 +121,8 @@ impl Core {
         for first in (0..directory.blocks.len()).step_by(BLOCKS_AT_ONCE) {
             let sift_blocks = |parts: &mut Parts| {
                 for number in first..directory.blocks.len().min(first + BLOCKS_AT_ONCE) {
-                    let block = parts.block(self, layer, directory, number, Reuse::Unlikely);
+                    let place = (number, directory.blocks[number].extent);
+                    let block = parts.block(self, layer, place, Reuse::Unlikely);
                     let versions = block.into_iter().flat_map(|block| block.versions());
                     let inside = versions.filter(|it| interval.contains(it.position));
                     key_numbers.extend(inside.map(|version| version.key_number));

@@ -51,24 +51,37 @@ impl Core {
         reuse: Reuse,
     ) -> Result<Vec<Read>> {
         keys.iter().try_for_each(|key| self.check_shard(*key))?;
-        let walk = |place: usize| Walk::new(keys[place], Purpose::Read(reuse));
-        let mut reads = vec![None; keys.len()];
-        for (first, reads) in (0..).step_by(KEYS_AT_ONCE).zip(reads.chunks_mut(KEYS_AT_ONCE)) {
-            let attempt = |parts: &mut Parts| {
-                let open = (first..).zip(&*reads).filter(|(_, read)| read.is_none());
-                let mut walks: Vec<Walk> = open.map(|(place, _)| walk(place)).collect();
-                self.descend(&mut walks, at, parts)?;
-                for (read, walk) in reads.iter_mut().filter(|read| read.is_none()).zip(walks) {
-                    match walk.finish() {
-                        Err(Stop::Lacking) => {}
-                        chain => *read = Some(chain?.replay(&self.shared)?),
-                    }
-                }
-                reads.iter().all(Option::is_some).then_some(()).ok_or(Stop::Lacking)
-            };
-            Parts::new(&self.shared.cache).complete(attempt).await?;
+        let mut reads = Vec::with_capacity(keys.len());
+        for keys in keys.chunks(KEYS_AT_ONCE) {
+            let replay = |chain: Chain| chain.replay(&self.shared);
+            reads.extend(self.collect_many(keys, at, Purpose::Read(reuse), replay).await?);
         }
-        Ok(reads.into_iter().flatten().collect())
+        Ok(reads)
+    }
+
+    /// Walks `keys` together, and gives each chain to `finish` as soon as it is complete.
+    async fn collect_many<T: Clone>(
+        self: &Arc<Self>,
+        keys: &[Key],
+        at: Lsn,
+        purpose: Purpose,
+        finish: impl Fn(Chain) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let mut answers = vec![None; keys.len()];
+        let attempt = |parts: &mut Parts| {
+            let open = keys.iter().zip(&answers).filter(|(_, answer)| answer.is_none());
+            let mut walks = Vec::from_iter(open.map(|(key, _)| Walk::new(*key, purpose)));
+            self.descend(&mut walks, at, parts)?;
+            for (answer, walk) in answers.iter_mut().filter(|it| it.is_none()).zip(walks) {
+                match walk.finish() {
+                    Err(Stop::Lacking) => {}
+                    chain => *answer = Some(finish(chain?)?),
+                }
+            }
+            answers.iter().all(Option::is_some).then_some(()).ok_or(Stop::Lacking)
+        };
+        Parts::new(&self.shared.cache).complete(attempt).await?;
+        Ok(answers.into_iter().flatten().collect())
     }
 
     /// The value at a position that the caller knows to be whole, even if no read may ask for it.
@@ -80,6 +93,15 @@ impl Core {
     /// The version of a key at such a position, and at least the records that reading it replays.
     pub async fn measure(self: &Arc<Self>, key: Key, at: Lsn) -> Result<(Option<Tag>, u8)> {
         Ok(self.collect(key, at, Purpose::Measure).await?.measurement())
+    }
+
+    /// As [`Self::measure`], for ascending keys, which share the pages of directories.
+    pub async fn measure_many(
+        self: &Arc<Self>,
+        keys: &[Key],
+        at: Lsn,
+    ) -> Result<Vec<(Option<Tag>, u8)>> {
+        self.collect_many(keys, at, Purpose::Measure, |chain| Ok(chain.measurement())).await
     }
 
     async fn collect(self: &Arc<Self>, key: Key, at: Lsn, purpose: Purpose) -> Result<Chain> {

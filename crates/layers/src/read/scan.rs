@@ -75,16 +75,22 @@ impl Core {
             let snapshot = core.snapshot();
             self.check_entry(core, &snapshot, at)?;
             for memtable in snapshot.memtables().filter(|memtable| memtable.after < at) {
-                candidates.offer(memtable.contents.read().keys(candidates.range.clone()));
+                memtable
+                    .contents
+                    .read()
+                    .keys(candidates.range.clone())
+                    .all(|it| candidates.offer(it));
             }
             for run in snapshot.runs().filter(|run| run.after < at) {
                 for layer in run.layers_in(candidates.range.clone()) {
                     if layer.record.first > *candidates.range.end() {
                         break;
                     }
-                    let Some(directory) = parts.directory(core, layer) else { break };
-                    let numbers = directory.numbers_in(&candidates.range);
-                    candidates.offer(numbers.map(|number| directory.key(number)));
+                    let Ok(index) = parts.index(core, layer) else { break };
+                    let (first, pages) = (*candidates.range.start(), &mut parts.pages(core, layer));
+                    if index.keys_from(first, pages, |key| candidates.offer(key)).is_err() {
+                        break;
+                    }
                 }
             }
         }
@@ -94,11 +100,12 @@ impl Core {
 }
 
 impl Candidates {
-    fn offer(&mut self, ascending: impl Iterator<Item = Key>) {
-        for key in ascending.filter(|key| self.shard.holds(*key)) {
-            if key > *self.range.end() {
-                return;
-            }
+    /// Returns whether a later key may still be a candidate.
+    fn offer(&mut self, key: Key) -> bool {
+        if key > *self.range.end() {
+            return false;
+        }
+        if self.shard.holds(key) {
             self.keys.insert(key);
             if self.keys.len() > self.count {
                 self.keys.pop_last();
@@ -107,5 +114,6 @@ impl Candidates {
                 self.range = *self.range.start()..=*last;
             }
         }
+        true
     }
 }

@@ -9,7 +9,7 @@ use silt_base::{Key, Lsn, Result};
 
 use super::chain::{Chain, Purpose};
 use super::parts::{Parts, Stop};
-use crate::format::Directory;
+use crate::format::{Extent, Lacking, Listed};
 use crate::memtable::Contents;
 use crate::sorted_run::SortedRun;
 use crate::storage::Layer;
@@ -18,15 +18,26 @@ use crate::version::Kind;
 
 /// A cold read asks for this many directories at once, rather than a round trip for each.
 const DIRECTORIES_AHEAD: usize = 16;
+/// Of one key in one layer. Only a chain that could not be cut has more.
+const BLOCKS_AHEAD: usize = 16;
 const DELTA_COPIES_BYTES: usize = 2 << 10;
 
 /// One key's way down.
 pub struct Walk {
     chain: Chain,
-    /// Once a directory is lacking, the walk goes on only to note which others are.
-    directories_lacking: usize,
+    progress: Progress,
+}
+
+/// Once a part is lacking, a walk can only go on to guess which others it will lack.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    Collecting,
+    /// It lacks parts of so many directories, and asks for those of older layers.
+    GuessingDirectories(usize),
+    /// It has to wait for object storage, and asks for the older blocks of its chain.
+    GuessingBlocks,
     /// It cannot go on, or need not, until what is lacking has been loaded.
-    is_stuck: bool,
+    Stuck,
 }
 
 impl Core {
@@ -75,7 +86,7 @@ impl Core {
 }
 
 fn going(walks: &mut [Walk]) -> impl Iterator<Item = &mut Walk> {
-    walks.iter_mut().filter(|walk| !walk.chain.is_complete && !walk.is_stuck)
+    walks.iter_mut().filter(|walk| walk.is_going())
 }
 
 /// Deltas are small and are dropped together, so they share allocations.
@@ -92,11 +103,11 @@ fn copy_into(shared: &mut BytesMut, kind: Kind, value: &[u8]) -> Bytes {
 
 impl Walk {
     pub fn new(key: Key, purpose: Purpose) -> Self {
-        Self { chain: Chain::new(key, purpose), directories_lacking: 0, is_stuck: false }
+        Self { chain: Chain::new(key, purpose), progress: Progress::Collecting }
     }
 
     pub fn finish(mut self) -> Result<Chain, Stop> {
-        if self.is_stuck || self.directories_lacking > 0 {
+        if self.progress != Progress::Collecting {
             return Err(Stop::Lacking);
         }
         if !self.chain.is_complete {
@@ -105,14 +116,23 @@ impl Walk {
         Ok(self.chain)
     }
 
+    fn is_going(&self) -> bool {
+        !self.chain.is_complete && self.progress != Progress::Stuck
+    }
+
     /// Whether it relies on the position being readable in the timeline that it enters.
     fn needs_check(&self, is_ancestor: bool) -> bool {
-        self.directories_lacking == 0
+        self.progress == Progress::Collecting
             && (is_ancestor || matches!(self.chain.purpose, Purpose::Read(_)))
     }
 
     fn visit_memtable(&mut self, core: &Core, contents: &Contents, at: Lsn) -> Result<()> {
-        if self.directories_lacking > 0 {
+        if self.progress != Progress::Collecting {
+            let mut versions =
+                contents.versions(self.chain.key, at).into_iter().flat_map(|it| it.0);
+            if versions.any(|(_, kind, _)| kind != Kind::Delta) {
+                self.progress = Progress::Stuck;
+            }
             return Ok(());
         }
         let chain = &mut self.chain;
@@ -140,56 +160,61 @@ impl Walk {
         parts: &mut Parts,
     ) -> Result<()> {
         for layer in run.layers_of(self.chain.key, at) {
-            match parts.directory(core, layer) {
-                Some(directory) if self.directories_lacking == 0 => {
-                    self.visit_layer(core, layer, &directory, at, parts)?;
+            let outcome = match self.progress {
+                Progress::Collecting => self.visit_layer(core, layer, at, parts)?,
+                _ => self.guess(core, layer, at, parts),
+            };
+            self.progress = outcome.unwrap_or(match self.progress {
+                Progress::GuessingDirectories(count) if count + 1 < DIRECTORIES_AHEAD => {
+                    Progress::GuessingDirectories(count + 1)
                 }
-                Some(_) => {}
-                None => self.directories_lacking += 1,
-            }
-            if self.chain.is_complete || self.is_stuck {
+                Progress::GuessingDirectories(_) => Progress::Stuck,
+                _ => Progress::GuessingDirectories(1),
+            });
+            // The earlier layers of a key that fills several are seldom needed.
+            if self.chain.is_complete || self.progress != Progress::Collecting {
                 return Ok(());
             }
-            // The earlier layers of a key that fills several are seldom needed.
-            if self.directories_lacking > 0 {
-                break;
-            }
         }
-        match self.directories_lacking {
-            0 => self.chain.is_complete = self.chain.erased_at.is_some(),
-            DIRECTORIES_AHEAD.. => self.is_stuck = true,
-            _ => {}
-        }
+        self.chain.is_complete =
+            self.progress == Progress::Collecting && self.chain.erased_at.is_some();
         Ok(())
     }
 
+    /// Collects the key's versions. The inner error is for a part of the directory.
     fn visit_layer(
         &mut self,
         core: &Arc<Core>,
         layer: &Arc<Layer>,
-        directory: &Directory,
         at: Lsn,
         parts: &mut Parts,
-    ) -> Result<()> {
+    ) -> Result<Result<Progress, Lacking>> {
         let chain = &mut self.chain;
-        chain.erased_at = directory.erasures.latest(chain.key, at);
-        let Ok(key_number) = directory.search(chain.key) else { return Ok(()) };
-        let links = directory.links(key_number);
+        let Ok(index) = parts.index(core, layer) else { return Ok(Err(Lacking)) };
+        chain.erased_at = index.erasures.latest(chain.key, at);
+        let Listed { number, links } = match index.find(chain.key, &mut parts.pages(core, layer)) {
+            Ok(Some(listed)) => listed,
+            other => return Ok(other.map(|_| Progress::Collecting)),
+        };
         let sees_last = layer.record.newest <= at && chain.erased_at.is_none();
         if let (Purpose::Measure, true, Some(depth)) = (chain.purpose, sees_last, links.depth) {
-            return chain.take_summary(links.last, depth);
+            return chain.take_summary(links.last, depth).map(|()| Ok(Progress::Collecting));
         }
         chain.layers_visited += 1;
-        let mut took_any = false;
-        for number in directory.blocks_of(key_number, at) {
-            let Some(block) = parts.block(core, layer, directory, number, chain.reuse()) else {
-                self.is_stuck = true;
-                return Ok(());
+        let (mut blocks, mut took_any) = (index.blocks_of(number, at), false);
+        loop {
+            let place = match blocks.next(&mut parts.pages(core, layer)) {
+                Ok(Some(place)) => place,
+                Ok(None) => break,
+                Err(Lacking) => return Ok(Ok(Progress::Stuck)),
             };
-            for version in block.versions_of(key_number, at) {
+            let Some(block) = parts.block(core, layer, place, chain.reuse()) else {
+                return Ok(Ok(self.after_lacking(core, layer, place.1, at, parts)));
+            };
+            for version in block.versions_of(number, at) {
                 chain.take(core, version.position, version.kind, || block.value(version))?;
                 if chain.is_complete {
-                    return Ok(());
+                    return Ok(Ok(Progress::Collecting));
                 }
                 took_any = true;
             }
@@ -197,6 +222,64 @@ impl Walk {
         if took_any {
             chain.expects = links.follows;
         }
-        Ok(())
+        Ok(Ok(Progress::Collecting))
+    }
+
+    /// A wait for the local disk is too short to be worth guesses, which may wait for object storage.
+    fn after_lacking(
+        &mut self,
+        core: &Arc<Core>,
+        layer: &Arc<Layer>,
+        block: Extent,
+        at: Lsn,
+        parts: &mut Parts,
+    ) -> Progress {
+        if parts.cache.is_local(layer, block) {
+            return Progress::Stuck;
+        }
+        self.progress = Progress::GuessingBlocks;
+        self.guess(core, layer, at, parts).unwrap_or(Progress::Stuck)
+    }
+
+    fn guess(
+        &self,
+        core: &Arc<Core>,
+        layer: &Arc<Layer>,
+        at: Lsn,
+        parts: &mut Parts,
+    ) -> Result<Progress, Lacking> {
+        parts.guess(|parts| self.ask_ahead(core, layer, at, parts)).unwrap_or(Ok(Progress::Stuck))
+    }
+
+    /// Asks for the parts of `layer` that the walk is likely to need.
+    fn ask_ahead(
+        &self,
+        core: &Arc<Core>,
+        layer: &Arc<Layer>,
+        at: Lsn,
+        parts: &mut Parts,
+    ) -> Result<Progress, Lacking> {
+        let (key, index) = (self.chain.key, parts.index(core, layer)?);
+        let is_erased = index.erasures.latest(key, at).is_some();
+        let Some(Listed { number, links }) = index.find(key, &mut parts.pages(core, layer))? else {
+            return Ok(if is_erased { Progress::Stuck } else { self.progress });
+        };
+        let is_summed_up = links.depth.is_some() && layer.record.newest <= at;
+        if self.chain.purpose == Purpose::Measure && is_summed_up {
+            return Ok(Progress::Stuck);
+        }
+        let goes_on = match self.progress {
+            Progress::GuessingBlocks => links.has_only_deltas,
+            _ => links.follows.is_some(),
+        } && !is_erased;
+        if self.progress == Progress::GuessingBlocks {
+            let mut blocks = index.blocks_of(number, at);
+            // Unless the chain goes on, the first block may end it.
+            for _ in 0..if goes_on { BLOCKS_AHEAD } else { 1 } {
+                let Some(place) = blocks.next(&mut parts.pages(core, layer))? else { break };
+                parts.block(core, layer, place, self.chain.reuse());
+            }
+        }
+        Ok(if goes_on { self.progress } else { Progress::Stuck })
     }
 }

@@ -8,13 +8,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::{OptionsBuilder, Weighter, sync};
-use silt_base::{Context, ImageId, Key, Lsn, Result, TimelineId};
+use silt_base::{Context, Error, ImageId, Key, Lsn, Result, TimelineId};
 use silt_objects::Objects;
 
 use super::chunks::Chunks;
 use super::{Home, Layer};
 use crate::Options;
-use crate::format::{Block, Directory, Extent, LayerId};
+use crate::format::{Block, Directory, Extent, Index, LayerId, NewLayer, Page, PagePlace};
 use crate::metrics::METRICS;
 
 /// What an item costs in the cache's own tables, with its share of the record of evicted ones.
@@ -29,8 +29,21 @@ const PARTITIONS_MAX: u64 = 64;
 /// A piece of a layer that is loaded as a whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Part {
+    /// All of the directory, decoded.
     Directory,
+    Index,
+    /// A page of the directory. The offset is in the layer.
+    Page {
+        offset: u64,
+        rows: u32,
+    },
     Block(usize),
+}
+
+impl From<PagePlace> for Part {
+    fn from(PagePlace { rows, extent }: PagePlace) -> Self {
+        Self::Page { offset: extent.offset, rows }
+    }
 }
 
 /// Whether a part is worth a place in memory.
@@ -53,16 +66,27 @@ enum Name {
 #[derive(Clone)]
 pub enum Item {
     Directory(Arc<Directory>),
+    Index(Arc<Index>),
+    Page(Arc<Page>),
     Block(Arc<Block>),
     Bytes(Bytes),
 }
 
 impl Item {
-    fn decode(part: Part, bytes: &[u8]) -> Result<Self> {
+    fn decode(part: Part, extent: Extent, bytes: &[u8]) -> Result<Self> {
         match part {
             Part::Directory => Directory::decode(bytes).map(|it| Self::Directory(it.into())),
+            Part::Index => Index::open(bytes, extent.offset).map(|it| Self::Index(it.into())),
+            Part::Page { rows, .. } => Page::open(bytes, rows).map(|it| Self::Page(it.into())),
             Part::Block(_) => Block::decode(bytes).map(|it| Self::Block(it.into())),
         }
+    }
+
+    /// The pages of the whole directory at `extent`, and then its index.
+    fn split(extent: Extent, bytes: &[u8]) -> Result<impl Iterator<Item = (Part, Self)> + use<>> {
+        let (index, pages) = Index::open_whole(bytes, extent)?;
+        let pages = pages.into_iter().map(|(place, page)| (place.into(), Self::Page(page.into())));
+        Ok(pages.chain([(Part::Index, Self::Index(index.into()))]))
     }
 }
 
@@ -91,7 +115,7 @@ struct ByWeight;
 pub struct Cache {
     objects: Objects,
     memory: sync::Cache<Name, Entry, ByWeight>,
-    /// Directories that would crowd a partition of `memory`, or not fit one. Reads pass them as
+    /// Directories and indexes that would crowd a partition of `memory`, or not fit one. Reads pass them as
     /// often as any other. They may take half of the capacity, and `memory` has what they leave.
     large: sync::Cache<Name, Entry, ByWeight>,
     memory_bytes: u64,
@@ -129,7 +153,7 @@ impl Cache {
     }
 
     fn is_large(&self, name: &Name, entry: &Entry) -> bool {
-        matches!(entry.0, Item::Directory(_))
+        matches!(entry.0, Item::Directory(_) | Item::Index(_))
             && ByWeight.weight(name, entry) > self.memory.shard_capacity() / 2
             && ByWeight.weight(name, entry) < self.large.capacity()
     }
@@ -150,7 +174,8 @@ impl Cache {
 
     pub fn part(&self, layer: LayerId, part: Part) -> Option<Item> {
         let name = Name::Part(layer, part);
-        let large = || (part == Part::Directory).then(|| self.large.get(&name)).flatten();
+        let may_be_large = matches!(part, Part::Directory | Part::Index);
+        let large = || may_be_large.then(|| self.large.get(&name)).flatten();
         self.memory.get(&name).or_else(large).map(|entry| entry.0)
     }
 
@@ -164,15 +189,33 @@ impl Cache {
         reuse: Reuse,
     ) -> Option<Item> {
         let bytes = self.read_at_once(layer, extent.range())?;
-        let item = extent.verify(&bytes).and_then(|()| Item::decode(part, &bytes)).ok()?;
+        let item =
+            extent.verify(&bytes).and_then(|()| self.decode(layer, part, extent, &bytes)).ok()?;
         METRICS.memory_cache_misses.inc();
         if reuse == Reuse::Likely {
-            self.keep_part(
-                Name::Part(layer.record.id, part),
-                Entry(item.clone(), layer.home.into()),
-            );
+            self.keep(layer.home, layer.record.id, part, item.clone());
         }
         Some(item)
+    }
+
+    /// Takes `part` from the verified `bytes` of `extent`. If those are the whole directory, its
+    /// other parts are kept too.
+    fn decode(&self, layer: &Layer, part: Part, extent: Extent, bytes: &[u8]) -> Result<Item> {
+        if part == Part::Directory || extent != layer.record.directory {
+            return Item::decode(part, extent, bytes);
+        }
+        let mut wanted = None;
+        for (other, item) in Item::split(extent, bytes)? {
+            match other == part {
+                true => wanted = Some(item),
+                false => self.keep(layer.home, layer.record.id, other, item),
+            }
+        }
+        wanted.ok_or_else(|| Error::damaged("its directory lacks a page that the index lists"))
+    }
+
+    fn keep(&self, home: Home, layer: LayerId, part: Part, item: Item) {
+        self.keep_part(Name::Part(layer, part), Entry(item, home.into()));
     }
 
     /// The bytes of `range`, unverified, if no wait is needed for them.
@@ -197,9 +240,11 @@ impl Cache {
             .insert(Name::Version(version), Entry(Item::Bytes(value), Source::Timeline(version.0)));
     }
 
-    pub fn keep_directory(&self, home: Home, layer: LayerId, directory: Directory) {
-        let entry = Entry(Item::Directory(directory.into()), home.into());
-        self.keep_part(Name::Part(layer, Part::Directory), entry);
+    pub fn keep_directory(&self, home: Home, layer: &NewLayer) {
+        let parts = Item::split(layer.record.directory, layer.directory_bytes());
+        for (part, item) in parts.expect("a directory that was just written can be read") {
+            self.keep(home, layer.record.id, part, item);
+        }
     }
 
     /// Copies a layer that was just uploaded to the disk cache.
@@ -209,8 +254,10 @@ impl Cache {
 
     /// Frees the disk that a deleted layer took. Its small parts age out of memory.
     pub fn forget(&self, layer: &Layer) {
-        if self.large.remove(&Name::Part(layer.record.id, Part::Directory)).is_some() {
-            self.share_capacity();
+        for part in [Part::Directory, Part::Index] {
+            if self.large.remove(&Name::Part(layer.record.id, part)).is_some() {
+                self.share_capacity();
+            }
         }
         self.chunks.remove(layer, 0..layer.record.bytes());
     }
@@ -248,8 +295,10 @@ impl Cache {
     pub async fn load(&self, layer: &Arc<Layer>, part: Part, extent: Extent) -> Result<Item> {
         let decode = async {
             METRICS.memory_cache_misses.inc();
+            let extent = self.extent_to_read(layer, extent);
             let bytes = self.read_verified(layer, extent).await?;
-            Item::decode(part, &bytes).map(|item| Entry(item, layer.home.into())).context(layer)
+            let item = self.decode(layer, part, extent, &bytes).context(layer)?;
+            Result::<_>::Ok(Entry(item, layer.home.into()))
         };
         let name = Name::Part(layer.record.id, part);
         let entry = self.memory.get_or_insert_async(&name, decode).await?;
@@ -257,6 +306,19 @@ impl Cache {
             self.keep_part(name, entry.clone());
         }
         Ok(entry.0)
+    }
+
+    /// A request to object storage takes all of a directory, so that no read waits for it twice.
+    fn extent_to_read(&self, layer: &Layer, extent: Extent) -> Extent {
+        let directory = layer.record.directory;
+        let is_block = extent.offset < directory.offset;
+        if is_block || self.is_local(layer, extent) { extent } else { directory }
+    }
+
+    /// Whether `extent` is on the local disk, or on its way there.
+    pub fn is_local(&self, layer: &Layer, extent: Extent) -> bool {
+        let mut numbers = self.chunks.numbers(extent.range());
+        layer.is_spilled() || numbers.all(|number| self.chunks.has(layer, number))
     }
 
     /// A layer's directory, for a reader that will not come back: nothing is cached for it.
@@ -316,6 +378,8 @@ impl Weighter<Name, Entry> for ByWeight {
     fn weight(&self, _: &Name, Entry(item, _): &Entry) -> u64 {
         let bytes = match item {
             Item::Directory(directory) => directory.weight(),
+            Item::Index(index) => index.weight(),
+            Item::Page(page) => size_of::<Page>() + page.held_bytes(),
             Item::Block(block) => block.weight(),
             Item::Bytes(value) => value.len(),
         };

@@ -83,6 +83,7 @@ impl Draft {
         Ok(Self {
             writer: RunWriter::new(
                 Tuning { layer_bytes, ..tuning },
+                core.shared.cluster_version(),
                 core.shard(),
                 erasures.sorted(),
             ),

@@ -84,8 +84,12 @@ impl Core {
     fn write_run(self: &Arc<Self>, memtable: &Memtable) -> Result<Arc<SortedRun>> {
         let may_overdraw = self.shared.spill.may_overdraw(memtable.weight());
         let contents = memtable.contents.read();
-        let mut writer =
-            RunWriter::new(self.shared.tuning, self.shard(), contents.erasures.iter().collect());
+        let mut writer = RunWriter::new(
+            self.shared.tuning,
+            self.shared.cluster_version(),
+            self.shard(),
+            contents.erasures.iter().collect(),
+        );
         let mut layers = Vec::new();
         for entry in contents.entries() {
             while let Some(layer) = writer.cut_before(&entry) {
@@ -117,7 +121,7 @@ impl Core {
             // A memtable that stayed in memory would stop the lighter writers too.
             (true, true) => overflow().or_else(|_| write()),
         }?;
-        self.shared.cache.keep_directory(self.home, layer.record.id, layer.directory);
+        self.shared.cache.keep_directory(self.home, &layer);
         Ok(spilled)
     }
 

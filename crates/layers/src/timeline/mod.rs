@@ -15,6 +15,7 @@ mod prefetch;
 mod pressure;
 mod reload;
 mod resident;
+mod settle;
 mod snapshot;
 
 use std::pin::pin;

@@ -107,7 +107,7 @@ impl Core {
         let all_of = |layer: &Layer| chunks.numbers(0..layer.record.bytes());
         let (next, end) = (chunks.numbers(extent.range()).end, all_of(layer).end);
         let fits = self.stored_bytes() <= WHOLE_BYTES_MAX.min(chunks.unpinned_bytes() / 2);
-        let is_block = extent.offset != layer.record.directory.offset;
+        let is_block = extent.offset < layer.record.directory.offset;
         self.enqueue(|state| {
             if state.last_miss.replace(Instant::now()).is_some_and(|last| last.elapsed() >= QUIET) {
                 (state.misses, state.missed_layers) = Default::default();

@@ -133,7 +133,7 @@ fn without_seal(manifest: &[u8]) -> Vec<u8> {
 #[tokio::test(start_paused = true)]
 async fn a_manifest_without_a_seal_passes_only_in_its_own_shard() {
     for siblings_keys in [0, 1] {
-        let world = World::new().await;
+        let world = World::before_upgrade().await;
         let (node, mut uploaded) = (world.node(), Vec::new());
         for (number, count) in [(0, 20), (1, siblings_keys)] {
             let shard = Shard { number, count: 2 };
@@ -166,7 +166,7 @@ async fn a_manifest_without_a_seal_passes_only_in_its_own_shard() {
 
 #[tokio::test(start_paused = true)]
 async fn a_manifest_without_a_seal_passes_only_in_its_own_timeline() {
-    let world = World::new().await;
+    let world = World::before_upgrade().await;
     let (node, mut paths) = (world.node(), Vec::new());
     for block in [1, 2] {
         let timeline = node.root(name(block.into())).await;
@@ -205,7 +205,7 @@ async fn stored_by_0_2(world: &World) -> [object_store::path::Path; 3] {
 #[tokio::test(start_paused = true)]
 async fn a_manifest_without_a_seal_opens_though_a_layer_is_lost() {
     for lost in [1, 2] {
-        let world = World::new().await;
+        let world = World::before_upgrade().await;
         world.objects.delete(&stored_by_0_2(&world).await[lost]).await.unwrap();
         assert!(world.node().root(name(1)).await.ingested() > START);
     }
@@ -214,7 +214,7 @@ async fn a_manifest_without_a_seal_opens_though_a_layer_is_lost() {
 #[tokio::test(start_paused = true)]
 async fn a_manifest_without_a_seal_is_no_damage_if_it_goes_with_its_layers_while_it_is_read() {
     for moment in (5..100).step_by(10) {
-        let world = World::new().await;
+        let world = World::before_upgrade().await;
         let (paths, reader) = (stored_by_0_2(&world).await, world.node());
         let origin = Origin::Image(reader.store.image(IMAGE).await.unwrap());
         reader.link.faults.lock().delay_min_ms = 10;

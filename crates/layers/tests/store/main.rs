@@ -2,6 +2,7 @@
 
 mod cold;
 mod damage;
+mod directories;
 mod erasures;
 mod history;
 mod large_records;

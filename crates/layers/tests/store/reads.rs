@@ -167,7 +167,7 @@ async fn values_of_megabytes_pass_through_small_caches() {
 #[tokio::test(start_paused = true)]
 async fn an_image_exists_only_once_finished_and_only_once() {
     let (world, id) = (World::new().await, ImageId(2));
-    let mut writers = [(); 2].map(|()| ImageWriter::new(world.objects.clone(), id));
+    let mut writers = [(); 2].map(|()| ImageWriter::new(world.objects.clone(), id, VERSION));
     for (seed, writer) in (0..).zip(&mut writers) {
         writer.put(key(5), &noise(seed, 9)).await.unwrap();
         assert_eq!(writer.put(key(5), b"").await.unwrap_err().kind(), ErrorKind::Invalid);

@@ -185,7 +185,8 @@ async fn open_synthesized_shard() -> Result<Duration> {
     let directory = tempfile::tempdir()?;
     let objects = silt_objects::open(&directory.path().join("objects").to_string_lossy())?;
     let image = ImageId::generate();
-    let mut writer = ImageWriter::new(objects.clone(), image);
+    let mut writer =
+        ImageWriter::new(objects.clone(), image, silt_base::ClusterVersion::LARGE_TENANTS);
     writer.put(Key::MIN, &[]).await?;
     writer.finish(START).await?;
     let (tenant, timeline) = (TenantId::generate(), TimelineId::generate());

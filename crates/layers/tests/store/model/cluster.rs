@@ -52,11 +52,13 @@ impl Cluster {
                 chain_max: self.chain_max,
                 memtable_bytes: pick(&[1, 20_000, 200_000]),
                 block_bytes: pick(&[100, 700, 8_000]),
+                page_bytes: 0,
                 layer_bytes: pick(&[1_000, 5_000, 1 << 20]),
                 chunk_bytes: pick(&[500, 4_096]),
                 merge_width: pick(&[2, 3, 6]),
                 section_layers: pick(&[1, 4, 128]),
             };
+            options.tuning.page_bytes = options.tuning.block_bytes / 20;
             if self.is_cramped {
                 options.free_bytes = |_| Some(0);
                 options.tuning.memtable_bytes = pick(&[1, 5_000]);

@@ -18,7 +18,7 @@ use silt_layers::{Owner, Tuning, delete_timeline, scrub_image, scrub_timeline};
 
 use self::cluster::Cluster;
 use self::truth::Truth;
-use crate::support::{IMAGE, START, World, noise, quiesce};
+use crate::support::{IMAGE, OLD_VERSION, START, VERSION, World, noise, quiesce};
 
 const STEPS: usize = 300;
 const SERVERS: usize = 3;
@@ -79,7 +79,10 @@ fn run_seeds(seeds: Range<u64>, is_cramped: bool) {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let history = async {
             let mut cluster = Cluster::new(seed, is_cramped).await;
-            for _ in 0..STEPS {
+            for step in 0..STEPS {
+                if step == upgrade_step(seed) {
+                    cluster.finish_upgrade();
+                }
                 cluster.step().await;
             }
             cluster.finish().await;
@@ -89,6 +92,11 @@ fn run_seeds(seeds: Range<u64>, is_cramped: bool) {
             .block_on(async { tokio::time::timeout(DEADLINE, history).await })
             .expect("a deadlock");
     }
+}
+
+/// Half of the histories begin in the formats of release 0.3, and half of those never leave them.
+fn upgrade_step(seed: u64) -> usize {
+    [0, STEPS / 3, 0, STEPS][seed as usize % 4]
 }
 
 /// Failures that a page server would shrug off.
@@ -118,8 +126,10 @@ impl Cluster {
         let mut truth = Truth { keys, image, branches: Vec::new() };
         truth.fork(None, START);
         let tiny_layers = Tuning { block_bytes: 1, layer_bytes: 1, ..Tuning::default() };
+        let version = if upgrade_step(seed) == 0 { VERSION } else { OLD_VERSION };
+        let objects = Arc::new(InMemory::new());
         let mut cluster = Self {
-            world: World::tuned(Arc::new(InMemory::new()), truth.image.clone(), tiny_layers).await,
+            world: World::tuned(objects, truth.image.clone(), version, tiny_layers).await,
             truth,
             shard: *[Shard::WHOLE, Shard { number: 0, count: 2 }].choose(&mut random).unwrap(),
             chain_max: *[2, 5, 64].choose(&mut random).unwrap(),
@@ -130,6 +140,11 @@ impl Cluster {
         };
         cluster.servers = (0..SERVERS).map(|_| cluster.start_server()).collect();
         cluster
+    }
+
+    fn finish_upgrade(&mut self) {
+        self.world.version = VERSION;
+        self.servers.iter().for_each(|server| server.node.store.set_cluster_version(VERSION));
     }
 
     async fn step(&mut self) {

@@ -15,8 +15,8 @@ use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use silt_base::{
-    Change, Error, Generation, ImageId, Key, Lsn, Replay, Result, Shard, TenantId, TimelineId,
-    Value,
+    Change, ClusterVersion, Error, Generation, ImageId, Key, Lsn, Replay, Result, Shard, TenantId,
+    TimelineId, Value,
 };
 use silt_layers::{
     Batch, Confirm, ImageWriter, Options, Origin, Owner, Store, Timeline, TimelineName, Tuning,
@@ -28,6 +28,9 @@ use self::faults::Link;
 
 pub const IMAGE: ImageId = ImageId(1);
 pub const START: Lsn = Lsn(1000);
+pub const VERSION: ClusterVersion = ClusterVersion::LARGE_TENANTS;
+/// That of release 0.3, whose directories have no pages.
+pub const OLD_VERSION: ClusterVersion = ClusterVersion::RECORDED_ENDINGS;
 pub const PAGE_BYTES: usize = 256;
 /// A record that replay refuses.
 pub const POISON: &[u8] = b"poison";
@@ -113,6 +116,8 @@ pub async fn quiesce() {
 #[derive(Clone)]
 pub struct World {
     pub objects: Objects,
+    /// That of the image, and of the nodes that start from now on.
+    pub version: ClusterVersion,
     generations: Arc<Mutex<HashMap<TimelineName, Generation>>>,
 }
 
@@ -132,16 +137,17 @@ impl World {
     }
 
     pub async fn on(objects: Objects, contents: impl IntoIterator<Item = (Key, Bytes)>) -> Self {
-        Self::tuned(objects, contents, small_tuning()).await
+        Self::tuned(objects, contents, VERSION, small_tuning()).await
     }
 
     pub async fn tuned(
         objects: Objects,
         contents: impl IntoIterator<Item = (Key, Bytes)>,
+        version: ClusterVersion,
         tuning: Tuning,
     ) -> Self {
-        let world = Self { objects, generations: Arc::default() };
-        let mut writer = ImageWriter::with_tuning(world.objects.clone(), IMAGE, tuning);
+        let world = Self { objects, version, generations: Arc::default() };
+        let mut writer = ImageWriter::with_tuning(world.objects.clone(), IMAGE, version, tuning);
         for (key, value) in contents {
             writer.put(key, &value).await.unwrap();
         }
@@ -151,6 +157,11 @@ impl World {
 
     pub async fn new() -> Self {
         Self::with_image([]).await
+    }
+
+    /// Its nodes write the formats of earlier releases.
+    pub async fn before_upgrade() -> Self {
+        Self::tuned(Arc::new(InMemory::new()), [], OLD_VERSION, small_tuning()).await
     }
 
     pub fn node(&self) -> Node {
@@ -163,6 +174,7 @@ impl World {
         adjust(&mut options);
         let link = Link::new(self.objects.clone(), seed);
         let store = Store::new(Arc::new(link.clone()), Arc::new(Hashing), options).unwrap();
+        store.set_cluster_version(self.version);
         let (claims, has_lost_catalog) = Default::default();
         Node { store, link, directory, world: self.clone(), claims, has_lost_catalog }
     }
@@ -200,6 +212,7 @@ fn small_tuning() -> Tuning {
     Tuning {
         memtable_bytes: 256 << 10,
         block_bytes: 2 << 10,
+        page_bytes: 128,
         layer_bytes: 32 << 10,
         chunk_bytes: 4 << 10,
         ..Tuning::default()
@@ -211,6 +224,7 @@ impl Node {
     pub fn restart(self, disk_cache_bytes: u64) -> Self {
         let options = Options { disk_cache_bytes, ..small_options(self.directory.path()) };
         let store = Store::new(Arc::new(self.link.clone()), Arc::new(Hashing), options).unwrap();
+        store.set_cluster_version(self.world.version);
         Self { store, ..self }
     }
 
