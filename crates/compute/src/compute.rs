@@ -53,6 +53,8 @@ pub struct HostServices {
     pub servers: Servers,
     /// For acknowledgements, which the runtime would make wait behind other computes' pages.
     pub wal_lanes: Arc<Lanes>,
+    /// For the rounds that confirm the computes' terms.
+    pub round_lanes: Arc<Lanes>,
     pub grants: Arc<Grants>,
     pub large_records: LargeRecordLimiter,
     pub scratch_disk: Arc<Disk>,

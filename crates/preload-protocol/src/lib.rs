@@ -50,6 +50,8 @@ pub enum Inherited {
     Control,
     /// A pipe that takes the place of standard error in the backends of a tenant's sessions.
     TenantsOutput,
+    /// An `eventfd` to which a backend adds one when it has taken a [`Ticket`].
+    Doorbell,
 }
 
 /// Only what is used takes memory: about 8 bytes for each page that the compute has written.

@@ -53,7 +53,8 @@ pub enum Request {
     Prefetch { first: PageKey, count: u32 },
     /// Gets WAL that Postgres reads back: its first checkpoint, or a prepared transaction.
     ReadWal { lsn: u64, length: u32 },
-    /// Has a quorum asked for the [`crate::Ticket`]s that have been taken.
+    /// Has the writer ask a quorum for the [`crate::Ticket`]s that have been taken. A backend sends
+    /// it after a long wait, and so learns whether its host has gone.
     ConfirmTerm,
     /// The body of the `BackendKeyData` message of the channel's session.
     CancelKey(Vec<u8>),

@@ -55,7 +55,7 @@ impl Compute {
         let (tables, file) = (inherit(Inherited::Tables)?, inherit(Inherited::Scratch)?);
         let scratch = Scratch::new(tables.as_fd(), file.into(), control)?;
         let (channels, evictions) = (inherit(Inherited::Channels)?, inherit(Inherited::Evictions)?);
-        let host = Link::new(channels, evictions, control);
+        let host = Link::new(channels, evictions, inherit(Inherited::Doorbell)?, control);
         Ok(Self {
             files: Files { scratch, host },
             sessions: Sessions::new(

@@ -33,6 +33,7 @@ fn while_reading() {
 pub struct Link {
     channels: OwnedFd,
     evictions: OwnedFd,
+    doorbell: OwnedFd,
     /// This process's own channel, opened when it first needs one.
     channel: Mutex<Option<OwnedFd>>,
     /// Room for one list of outcomes.
@@ -47,9 +48,21 @@ pub struct Channel<'a> {
 }
 
 impl Link {
-    pub fn new(channels: OwnedFd, evictions: OwnedFd, control: &'static ControlBlock) -> Self {
+    pub fn new(
+        channels: OwnedFd,
+        evictions: OwnedFd,
+        doorbell: OwnedFd,
+        control: &'static ControlBlock,
+    ) -> Self {
         let cached = Cached::new(control);
-        Self { channels, evictions, channel: Mutex::new(None), inbox: Mutex::default(), cached }
+        Self {
+            channels,
+            evictions,
+            doorbell,
+            channel: Mutex::new(None),
+            inbox: Mutex::default(),
+            cached,
+        }
     }
 
     /// For a process that has just been forked, which must not use its parent's channel.
@@ -73,6 +86,11 @@ impl Link {
         };
         self.set_channel(Some(received.pop().ok_or(Errno::MFILE)?));
         Ok(())
+    }
+
+    /// Tells the host that a ticket has been taken.
+    pub fn ring(&self) -> Result<()> {
+        rustix::io::write(&self.doorbell, &1_u64.to_ne_bytes()).map(drop)
     }
 
     /// Only a signal handler can find that a request is under way.

@@ -133,7 +133,9 @@ class Links:
     def cut(s, *pairs):
         """Drops what the first of each pair sends to the port of the second."""
         rules = "".join(
-            f"meta skgid {s.group[a]} tcp dport {s.c.nodes[b]['address'].rsplit(':', 1)[1]} drop; " for a, b in pairs
+            f"meta skgid {s.group[a]} meta l4proto {{ tcp, udp }} "
+            f"th dport {s.c.nodes[b]['address'].rsplit(':', 1)[1]} drop; "
+            for a, b in pairs
         )
         subprocess.run(
             ["nft", "-f", "-"],

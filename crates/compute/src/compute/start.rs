@@ -203,10 +203,10 @@ impl Compute {
 
     /// Answers the library, which lets Postgres go on with its start.
     fn serve(&self, endpoints: Endpoints, host: &HostServices) -> Result<()> {
-        let Endpoints { channels, evictions, wal: wal_socket } = endpoints;
+        let Endpoints { channels, evictions, wal: wal_socket, doorbell } = endpoints;
         let (storage, wal, termination) = (&self.storage, &self.wal, self.termination());
         termination.spawn(self.requests.clone().open_channels(channels));
-        termination.spawn(wal.clone().confirm_for_sessions());
+        termination.spawn(wal.clone().confirm_for_sessions(doorbell, host.round_lanes.clone()));
         let scratch = self.postmaster.scratch.clone();
         termination.spawn(storage::judge_evictions(
             storage.clone(),

@@ -104,6 +104,7 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
             servers: Servers::new(dialer.clone()).with_health(node.health().clone()),
             dialer,
             wal_lanes: Arc::new(Lanes::shared()),
+            round_lanes: Arc::new(Lanes::shared()),
             grants,
             spares,
             large_records: Default::default(),

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use silt_base::{ComputeId, Context, Error, PostgresVersion, Result};
 use silt_postgres::Binaries;
@@ -210,6 +211,7 @@ impl Launcher {
             MessageSocket::pair_for_descriptors(NEW_SESSION_BYTES_MAX)?;
         let (evictions, their_evictions) = MessageSocket::pair()?;
         let (wal, their_wal) = UnixStream::pair()?;
+        let doorbell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let inherited = [
             (Inherited::Channels, their_channels),
             (Inherited::Sessions, their_sessions),
@@ -219,10 +221,16 @@ impl Launcher {
             (Inherited::Tables, tables),
             (Inherited::Control, their_control),
             (Inherited::TenantsOutput, tenants_output),
+            (Inherited::Doorbell, doorbell.try_clone()?),
         ];
         assert!(inherited.iter().zip(3..).all(|((which, _), number)| *which as i32 == number));
         let descriptors = inherited.map(|(_, descriptor)| descriptor).into();
-        Ok((Arc::new(control), Endpoints { channels, evictions, wal }, sessions, descriptors))
+        Ok((
+            Arc::new(control),
+            Endpoints { channels, evictions, wal, doorbell },
+            sessions,
+            descriptors,
+        ))
     }
 
     fn spec(

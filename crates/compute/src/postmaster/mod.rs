@@ -58,6 +58,7 @@ pub struct Endpoints {
     pub channels: MessageSocket,
     pub evictions: MessageSocket,
     pub wal: std::os::unix::net::UnixStream,
+    pub doorbell: std::os::fd::OwnedFd,
 }
 
 impl Postmaster {

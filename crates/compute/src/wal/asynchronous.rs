@@ -26,6 +26,10 @@ impl Wal {
         Some(writer)
     }
 
+    pub(super) fn has_unsaved_asynchronous_commit(&self) -> bool {
+        self.writer().is_some_and(|writer| self.asynchronous_commit() > writer.saved())
+    }
+
     /// Returns once every commit that has returned is saved.
     pub async fn save_asynchronous_commits(
         &self,

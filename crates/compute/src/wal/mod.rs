@@ -3,6 +3,7 @@
 mod asynchronous;
 mod large_records;
 mod pass;
+mod port_rounds;
 mod read_index;
 mod receiver;
 mod role;
@@ -164,11 +165,6 @@ impl Wal {
             }
         };
         self.end_on_failure(self.termination.guard(confirm).await?)
-    }
-
-    /// Runs the rounds that backends ask for. One that fails has ended the compute.
-    pub async fn confirm_for_sessions(self: Arc<Self>) {
-        let _ = self.rounds.run(|| self.confirm()).await;
     }
 
     /// Takes one write of Postgres's, and returns the records that it completes.

@@ -6,11 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryFutureExt};
+use parking_lot::Mutex;
 use silt_base::metrics::{self, Refresh};
 use silt_base::timing::Waited;
 use silt_base::waits::{self, On, Waits};
 use silt_base::{Result, planted};
-use silt_preload_protocol::{ControlBlock, Ticket};
+use silt_preload_protocol::{ControlBlock, SESSIONS_MAX, Ticket};
 use tokio::sync::Notify;
 
 /// With one, a request would wait for the rest of another's round and then for its own. The limit
@@ -27,8 +28,10 @@ fn rounds_never_age() -> bool {
 pub struct ReadIndexBatcher {
     control: Arc<ControlBlock>,
     wanted: Notify,
-    /// No more of the library's waits are believed than it has sent requests.
-    requests: AtomicU64,
+    /// Rounds of two kinds may end out of order. The library can change its copy of this.
+    confirmed: Mutex<Ticket>,
+    /// No more of the library's waits are believed than the host has seen tickets.
+    tickets: AtomicU64,
     published_waits: AtomicU64,
 }
 
@@ -36,22 +39,34 @@ impl ReadIndexBatcher {
     pub fn new(control: Arc<ControlBlock>) -> Arc<Self> {
         let nanos = if rounds_never_age() { u64::MAX } else { ROUND_NANOS_MAX };
         control.round_nanos_max.store(nanos, Relaxed);
-        let (wanted, requests, published_waits) = Default::default();
-        let batcher = Arc::new(Self { control, wanted, requests, published_waits });
+        let (wanted, confirmed, tickets, published_waits) = Default::default();
+        let batcher = Arc::new(Self { control, wanted, confirmed, tickets, published_waits });
         metrics::refresh_before_rendering(&batcher);
         batcher
     }
 
-    /// A backend has taken a ticket.
+    /// The tickets that have been taken so far need one of [`Self::run`]'s rounds.
     pub fn request(&self) {
-        self.requests.fetch_add(1, Relaxed);
         self.wanted.notify_one();
+    }
+
+    /// Backends have taken `count` more tickets, or a hostile one says so.
+    pub fn note_tickets(&self, count: u32) {
+        self.tickets.fetch_add(u64::from(count).min(SESSIONS_MAX as u64), Relaxed);
+    }
+
+    /// A round has succeeded that was asked after `last` was taken.
+    pub fn confirm(&self, last: Ticket) {
+        let mut confirmed = self.confirmed.lock();
+        if !confirmed.covers(last) {
+            self.control.term.confirm(std::mem::replace(&mut confirmed, last), last);
+        }
     }
 
     /// What replies have waited for rounds, as the library tells it.
     pub fn waited(&self) -> Waited {
         let tickets = &self.control.term;
-        let count = tickets.awaited.load(Relaxed).min(self.requests.load(Relaxed));
+        let count = tickets.awaited.load(Relaxed).min(self.tickets.load(Relaxed));
         Waited { count, micros: tickets.awaited_nanos.load(Relaxed) / 1000, object_requests: 0 }
     }
 
@@ -65,7 +80,7 @@ impl ReadIndexBatcher {
         loop {
             tokio::select! {
                 biased;
-                Some(confirmed) = rounds.next() => tickets.confirm(confirmed?),
+                Some(confirmed) = rounds.next() => self.confirm(confirmed?),
                 () = self.wanted.notified(), if rounds.len() < ROUNDS_MAX => {
                     let last = tickets.last_taken();
                     if std::mem::replace(&mut asked_for, last) != last {

@@ -415,6 +415,9 @@ impl Sessions {
     /// Has the host ask a quorum, and does not wait.
     fn ask(&self, link: &Link) -> Result<Ticket> {
         let ticket = self.control.term.take();
-        link.send(&Request::ConfirmTerm).map(|_| ticket)
+        if self.control.term.must_ring() {
+            link.ring()?;
+        }
+        Ok(ticket)
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A cluster takes ports a block at a time, and only a block that is wholly unused. So the ports of
 //! a stopped node stay its own while any other node of the block runs. Between the choice and the
-//! nodes' start, a UDP socket on the block's first port tells other `silt up` commands to keep off.
+//! nodes' start, a UDP socket on the block's last port tells other `silt up` commands to keep off.
+//! No acceptor's term port has that number.
 
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::ops::Range;
@@ -39,8 +40,8 @@ impl Claims {
             return Ok(first);
         }
         others.shuffle(&mut rand::rng());
-        for Range { start, .. } in others {
-            if let Ok(claim) = UdpSocket::bind((address, start))
+        for Range { start, end } in others {
+            if let Ok(claim) = UdpSocket::bind((address, end - 1))
                 && is_apart(start)
                 && are_unused(start, PORTS_PER_BLOCK)
             {

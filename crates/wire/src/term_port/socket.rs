@@ -41,7 +41,7 @@ impl TermPorts {
             asker: Asker::new(pass.subject().clone(), pace),
             number: rand::random(),
             keys: keys_of(&pass),
-            socket: bind(own_address(&pass)?)?,
+            socket: bind(own_address(&pass))?,
             pass,
             opened,
             timer: Box::pin(sleep_until(opened)),
@@ -54,8 +54,8 @@ impl TermPorts {
         if pass.scope.compute != self.pass.scope.compute {
             return Err(Error::invalid("the pass is that of another compute"));
         }
-        let address = own_address(&pass)?;
-        if address != own_address(&self.pass)? {
+        let address = own_address(&pass);
+        if address != own_address(&self.pass) {
             self.socket = bind(address)?;
         }
         self.asker.renew(pass.subject().clone(), self.opened.elapsed());
@@ -176,14 +176,14 @@ fn keys_of(pass: &Pass) -> Vec<Option<hmac::Key>> {
 }
 
 /// Stays on loopback if all the ports are there. A socket on `::` reaches IPv4 too.
-fn own_address(pass: &Pass) -> Result<IpAddr> {
+fn own_address(pass: &Pass) -> IpAddr {
     let ports = Vec::from_iter(pass.addresses().map(|(_, address)| address.ip()));
-    let first = *ports.first().ok_or_else(|| Error::invalid("the pass names no term port"))?;
-    Ok(match ports.iter().all(IpAddr::is_ipv4) {
-        _ if first.is_loopback() && ports.iter().all(|&port| port == first) => first,
-        true => Ipv4Addr::UNSPECIFIED.into(),
-        false => Ipv6Addr::UNSPECIFIED.into(),
-    })
+    match (ports.iter().all(IpAddr::is_ipv4), ports.iter().all(IpAddr::is_loopback)) {
+        (true, true) => Ipv4Addr::LOCALHOST.into(),
+        (true, false) => Ipv4Addr::UNSPECIFIED.into(),
+        (false, true) => Ipv6Addr::LOCALHOST.into(),
+        (false, false) => Ipv6Addr::UNSPECIFIED.into(),
+    }
 }
 
 fn bind(address: IpAddr) -> Result<AsyncFd<OwnedFd>> {
