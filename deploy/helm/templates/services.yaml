@@ -11,6 +11,8 @@ spec:
     app.kubernetes.io/instance: {{ .Release.Name | quote }}
   ports:
     - {name: nodes, port: 7400}
+    # Only acceptors listen here.
+    - {name: term, port: 7400, protocol: UDP}
     - {name: monitor, port: 7490}
 {{- range $role, $port := dict "controller" 7480 "gateway" 5432 }}
 ---

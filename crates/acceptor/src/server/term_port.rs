@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rustix::net::{RecvFlags, SendFlags, Shutdown, recvfrom, sendto, shutdown};
 use silt_base::scheduling::Slice;
-use silt_base::{ComputeId, Context, Result};
+use silt_base::{ComputeId, Context, Result, planted};
 use silt_wire::Node;
 use silt_wire::term_port::{
     Agreement, DATAGRAM_BYTES_MAX, Grant, Holder, PortKey, Question, Scope,
@@ -81,7 +81,8 @@ impl Server {
             let agreement = self.agreement(&question, now);
             METRICS.term_questions.inc();
             METRICS.term_questions_refused.inc_by(agreement.is_none().into());
-            if let Some(answer) = question.answer(agreement) {
+            let is_lost = planted::is_on("term-port-is-silent");
+            if let Some(answer) = question.answer(agreement).filter(|_| !is_lost) {
                 let _ = sendto(socket, &answer, SendFlags::DONTWAIT, &sender);
             }
         }
@@ -100,7 +101,7 @@ impl Server {
 /// Counts the questions of the present window, so it holds no more than arrive in one.
 struct Rates {
     since: Instant,
-    counts: HashMap<(ComputeId, bool), u32>,
+    counts: HashMap<(ComputeId, Holder), u32>,
 }
 
 impl Rates {
@@ -112,7 +113,7 @@ impl Rates {
         if now >= self.since + WINDOW {
             *self = Self::new(now);
         }
-        let count = self.counts.entry((scope.compute, scope.holder == Holder::Host)).or_default();
+        let count = self.counts.entry((scope.compute, scope.holder)).or_default();
         *count += 1;
         *count <= QUESTIONS_PER_WINDOW
     }
@@ -136,10 +137,10 @@ mod tests {
         };
         let now = Instant::now();
         let mut rates = Rates::new(now);
-        let admitted = (0..9000).filter(|&it| rates.admit(&scope(1, Holder::Session(it)), now));
+        let admitted = (0..9000).filter(|_| rates.admit(&scope(1, Holder::Session), now));
         assert_eq!(admitted.count(), 5000);
         assert!(rates.admit(&scope(1, Holder::Host), now));
-        assert!(rates.admit(&scope(2, Holder::Session(0)), now));
-        assert!(rates.admit(&scope(1, Holder::Session(0)), now + WINDOW));
+        assert!(rates.admit(&scope(2, Holder::Session), now));
+        assert!(rates.admit(&scope(1, Holder::Session), now + WINDOW));
     }
 }

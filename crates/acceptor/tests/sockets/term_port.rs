@@ -18,7 +18,7 @@ async fn grants(group: &Group) -> Grants {
 }
 
 fn pass(grants: &Grants, timeline: &Timeline, subject: Subject) -> Pass {
-    let (tenant, timeline, holder) = (timeline.tenant, timeline.spec.id, Holder::new_session());
+    let (tenant, timeline, holder) = (timeline.tenant, timeline.spec.id, Holder::Session);
     let scope = Scope { compute: ComputeId(1), tenant, timeline, subject, holder };
     Pass::decode(&grants.pass(scope).unwrap().encode()).unwrap()
 }

@@ -18,7 +18,7 @@ impl Wal {
     /// A pass with a new key, for one session. There is none if the compute does not write, while
     /// its members are handing over, or unless most of them have a term port.
     pub fn pass(&self) -> Option<Pass> {
-        self.pass_for(Holder::new_session())
+        self.pass_for(Holder::Session)
     }
 
     pub(super) fn pass_for(&self, holder: Holder) -> Option<Pass> {

@@ -1,31 +1,30 @@
 //! Questions and answers as bytes.
 //!
-//! A question is its kind, a [`Scope`], a [`Head`], a tag and padding. An answer is its kind, an
-//! [`Answer`] and a tag. The parts are compact, so a new layout needs a new kind, to which older
-//! acceptors stay silent.
+//! A question is its kind, a grant's number, a sealed [`Scope`], a sealed [`Head`] and padding. An
+//! answer is its kind, the member's place and a sealed [`Answer`]. The parts are compact, so a new
+//! layout needs a new kind, to which older acceptors stay silent.
 
 use std::net::SocketAddr;
 
-use aws_lc_rs::{constant_time, hmac};
+use aws_lc_rs::hmac;
 use serde::{Deserialize, Serialize};
 use silt_base::{Member, NodeName};
 
-use super::{Agreement, Grant, Key, Round, Scope, compact};
+use super::{Agreement, Cipher, Grant, Key, Port, Round, Scope, compact};
 use crate::Secrets;
 
 /// Fits the smallest packet of IPv6, so no datagram is split.
 pub const DATAGRAM_BYTES_MAX: usize = 1232;
 const QUESTION: u8 = 1;
 const ANSWER: u8 = 2;
-const TAG_BYTES: usize = 16;
+const SCOPE: u8 = 3;
 /// The most that an answer takes for each member apart from its two names, and for all the rest.
 const ANSWER_BYTES_PER_MEMBER: usize = 36;
-const ANSWER_BYTES_FIXED: usize = 110;
+const ANSWER_BYTES_FIXED: usize = 90;
 
-/// Tells one question from all others of its scope. The answer repeats it.
+/// Tells one question from all others of its pass. The answer repeats it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Head {
-    pub grant: u128,
     /// Random, so that two askers with one pass cannot be given each other's answers.
     pub asker: u64,
     pub round: Round,
@@ -39,12 +38,13 @@ pub(crate) struct Answer {
     pub agreement: Option<Agreement>,
 }
 
-/// The secret from which one acceptor derives the keys of all who may ask it.
-pub struct PortKey(Key);
+/// The secret from which one acceptor derives the keys of its grants.
+pub struct PortKey(hmac::Key);
 
 impl PortKey {
     pub fn new(secrets: &Secrets, acceptor: NodeName) -> Self {
-        Self(Key(secrets.derive_until_rotation(format!("term port of {acceptor}").as_bytes())))
+        let secret = secrets.derive_until_rotation(format!("term port of {acceptor}").as_bytes());
+        Self(hmac::Key::new(hmac::HMAC_SHA256, &secret))
     }
 
     /// A new grant for the port that is bound to `bound`. The acceptor picks its number, so no host
@@ -56,29 +56,37 @@ impl PortKey {
 
     /// `None` unless the datagram is a question from the holder of a pass.
     pub fn read(&self, datagram: &[u8]) -> Option<Question> {
-        let body = datagram.strip_prefix(&[QUESTION])?;
-        let (scope, after_scope) = postcard::take_from_bytes::<Scope>(body).ok()?;
-        let (head, after_head) = postcard::take_from_bytes::<Head>(after_scope).ok()?;
-        let encoded_scope = &body[..body.len() - after_scope.len()];
-        let key = self.of_grant(head.grant).derive(encoded_scope).for_signing();
-        let signed = &datagram[..datagram.len() - after_head.len()];
+        let (grant, scope, head): (u128, &[u8], &[u8]) =
+            postcard::from_bytes(datagram.strip_prefix(&[QUESTION])?).ok()?;
+        let (scope, key): (Scope, Key) = self.of_grant(grant).cipher().open(SCOPE, scope)?;
+        let cipher = key.cipher();
+        let head: Head = cipher.open(QUESTION, head)?;
         let member = *scope.subject.membership.members.get(head.place)?;
-        let is_genuine = has_signed(&key, signed, after_head.get(..TAG_BYTES)?);
-        is_genuine.then_some(Question { scope, member, head, key, length: datagram.len() })
+        Some(Question { scope, member, head, cipher, length: datagram.len() })
     }
 
     fn of_grant(&self, number: u128) -> Key {
-        self.0.derive(&number.to_le_bytes())
+        let tag = hmac::sign(&self.0, &number.to_le_bytes());
+        Key(tag.as_ref().try_into().expect("the length of SHA-256"))
     }
 }
 
-/// A question whose tag is right.
+impl Grant {
+    /// A new key, with which the port at `address` can be asked about `scope` alone.
+    pub(super) fn port(&self, address: SocketAddr, scope: &Scope) -> Port {
+        let key = Key(rand::random());
+        let sealed_scope = self.key.cipher().seal(SCOPE, &(scope, &key)).into();
+        Port { address, grant: self.number, key, sealed_scope }
+    }
+}
+
+/// A question from the holder of a pass.
 pub struct Question {
     pub scope: Scope,
     /// Who is asked. That may be an earlier disk of this acceptor.
     pub member: Member,
     head: Head,
-    key: hmac::Key,
+    cipher: Cipher,
     length: usize,
 }
 
@@ -86,40 +94,28 @@ impl Question {
     /// `None` if the answer would be longer than the question. So a question with a forged sender
     /// brings that address no more bytes than it took to send.
     pub fn answer(&self, agreement: Option<Agreement>) -> Option<Vec<u8>> {
-        let answer = signed(&self.key, compact(&(ANSWER, Answer { head: self.head, agreement })));
-        Some(answer).filter(|answer| answer.len() <= self.length)
+        let sealed = self.cipher.seal(ANSWER, &Answer { head: self.head, agreement });
+        Some(compact(&(ANSWER, self.head.place, sealed))).filter(|it| it.len() <= self.length)
     }
 }
 
-/// A question that is as long as any answer to it.
-pub(super) fn question(key: &hmac::Key, scope: &Scope, head: Head) -> Vec<u8> {
-    let mut question = signed(key, compact(&(QUESTION, scope, head)));
-    let members = &scope.subject.membership.members;
-    let names = compact(members).len();
+/// A question that is as long as any answer to it. `cipher` is that of the port's key.
+pub(super) fn question(port: &Port, cipher: &Cipher, members: &[Member], head: Head) -> Vec<u8> {
+    let sealed_head = cipher.seal(QUESTION, &head);
+    let mut question = compact(&(QUESTION, port.grant, &port.sealed_scope, sealed_head));
+    let names = compact(&members).len();
     let longest_answer = ANSWER_BYTES_FIXED + 2 * names + ANSWER_BYTES_PER_MEMBER * members.len();
     question.resize(question.len().max(longest_answer), 0);
     question
 }
 
-/// `None` unless the datagram is an answer under the key that `key_of` gives for its head.
+/// `None` unless the datagram is an answer under the key of the place that it names.
 pub(super) fn read_answer<'a>(
     datagram: &[u8],
-    key_of: impl FnOnce(&Head) -> Option<&'a hmac::Key>,
+    cipher_of: impl FnOnce(usize) -> Option<&'a Cipher>,
 ) -> Option<Answer> {
-    let (signed, tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
-    let answer: Answer = postcard::from_bytes(signed.strip_prefix(&[ANSWER])?).ok()?;
-    has_signed(key_of(&answer.head)?, signed, tag).then_some(answer)
-}
-
-fn signed(key: &hmac::Key, mut bytes: Vec<u8>) -> Vec<u8> {
-    let tag = hmac::sign(key, &bytes);
-    bytes.extend_from_slice(&tag.as_ref()[..TAG_BYTES]);
-    bytes
-}
-
-fn has_signed(key: &hmac::Key, bytes: &[u8], tag: &[u8]) -> bool {
-    let right = hmac::sign(key, bytes);
-    constant_time::verify_slices_are_equal(&right.as_ref()[..TAG_BYTES], tag).is_ok()
+    let (place, sealed) = postcard::from_bytes(datagram.strip_prefix(&[ANSWER])?).ok()?;
+    cipher_of(place)?.open(ANSWER, sealed).filter(|it: &Answer| it.head.place == place)
 }
 
 #[cfg(test)]
@@ -141,7 +137,7 @@ mod tests {
         secrets: Secrets,
         scope: Scope,
         head: Head,
-        key: hmac::Key,
+        port: Port,
     }
 
     impl Example {
@@ -157,16 +153,20 @@ mod tests {
                 tenant: TenantId(2),
                 timeline: TimelineId(3),
                 subject: Subject { term: Term(4), membership: membership.into() },
-                holder: Holder::new_session(),
+                holder: Holder::Session,
             };
             let secrets = ClusterSecrets::generate(&[]).unwrap().of(Role::Acceptor);
             let grant = PortKey::new(&secrets, member(0).node).grant(([0; 4], 1).into());
             let round = postcard::from_bytes(&compact(&u64::MAX)).unwrap();
-            let head = Head { grant: grant.number, asker: u64::MAX, round, place: 0 };
-            Self { key: grant.key.derive(&compact(&scope)).for_signing(), secrets, scope, head }
+            let head = Head { asker: u64::MAX, round, place: 0 };
+            Self { port: grant.port(grant.bound, &scope), secrets, scope, head }
         }
 
-        fn port(&self, place: usize) -> PortKey {
+        fn question(&self, key: &Key) -> Vec<u8> {
+            question(&self.port, &key.cipher(), &self.scope.subject.membership.members, self.head)
+        }
+
+        fn acceptor(&self, place: usize) -> PortKey {
             PortKey::new(&self.secrets, self.scope.subject.membership.members[place].node)
         }
 
@@ -188,32 +188,41 @@ mod tests {
     #[test]
     fn any_answer_fits_its_question_and_a_question_without_its_padding_gets_no_long_one() {
         let example = Example::new();
-        let asked = question(&example.key, &example.scope, example.head);
-        let read = |length| example.port(0).read(&asked[..length]);
-        let answer = read(asked.len()).unwrap().answer(example.longest_agreement()).unwrap();
+        let (asked, cipher) = (example.question(&example.port.key), example.port.key.cipher());
+        let read = |length| example.acceptor(0).read(&asked[..length]).unwrap();
+        let answer = read(asked.len()).answer(example.longest_agreement()).unwrap();
         assert!(answer.len() <= asked.len() && asked.len() <= DATAGRAM_BYTES_MAX);
         let expected = Answer { head: example.head, agreement: example.longest_agreement() };
-        assert_eq!(read_answer(&answer, |_| Some(&example.key)), Some(expected));
-        assert_eq!(read(answer.len() - 1).unwrap().answer(example.longest_agreement()), None);
+        assert_eq!(read_answer(&answer, |_| Some(&cipher)), Some(expected));
+        assert_eq!(read(answer.len() - 1).answer(example.longest_agreement()), None);
+
+        let name = example.scope.subject.membership.members[1].node;
+        let shows_name = |bytes: &[u8]| bytes.windows(32).any(|it| it == name.as_str().as_bytes());
+        assert_eq!(
+            [&compact(&example.scope), &asked, &answer].map(|it| shows_name(it)),
+            [true, false, false]
+        );
     }
 
     #[test]
-    fn a_key_serves_one_scope_at_one_acceptor_and_no_byte_can_be_changed() {
-        let (example, port) = (Example::new(), |example: &Example| example.port(0));
-        let Example { scope, head, key, .. } = &example;
-        let asked = signed(key, compact(&(QUESTION, scope, head)));
-        assert!(each_with_a_wrong_byte(&asked).all(|it| port(&example).read(&it).is_none()));
-        assert!((0..asked.len()).all(|length| port(&example).read(&asked[..length]).is_none()));
-        assert!(example.port(1).read(&asked).is_none());
-        assert!(port(&Example::new()).read(&asked).is_none());
-        let other = Scope { holder: Holder::new_session(), ..scope.clone() };
-        assert!(port(&example).read(&question(key, &other, *head)).is_none());
+    fn a_key_serves_one_pass_at_one_acceptor_and_no_byte_can_be_changed() {
+        let (example, other) = (Example::new(), Example::new());
+        let (acceptor, cipher) = (example.acceptor(0), example.port.key.cipher());
+        let padded = example.question(&example.port.key);
+        let length = (0..padded.len()).find(|&length| acceptor.read(&padded[..length]).is_some());
+        let asked = &padded[..length.unwrap()];
+        assert_eq!(acceptor.read(asked).unwrap().scope, example.scope);
+        assert!(each_with_a_wrong_byte(asked).all(|it| acceptor.read(&it).is_none()));
+        assert!(example.acceptor(1).read(asked).is_none());
+        assert!(other.acceptor(0).read(asked).is_none());
+        assert!(acceptor.read(&example.question(&other.port.key)).is_none());
 
-        let answer = port(&example).read(&asked).unwrap().answer(None).unwrap();
-        assert!(read_answer(&answer, |_| Some(key)).is_some());
-        assert!(
-            each_with_a_wrong_byte(&answer).all(|it| read_answer(&it, |_| Some(key)).is_none())
-        );
-        assert!(read_answer(&asked, |_| Some(key)).is_none());
+        let answer = acceptor.read(asked).unwrap().answer(None).unwrap();
+        let is_taken = |bytes: &[u8], cipher| read_answer(bytes, |_| Some(cipher)).is_some();
+        assert!(is_taken(&answer, &cipher));
+        assert!(each_with_a_wrong_byte(&answer).all(|it| !is_taken(&it, &cipher)));
+        assert!(!is_taken(asked, &cipher));
+        let another_session = other.port.key.cipher();
+        assert!(!is_taken(&answer, &another_session));
     }
 }

@@ -14,7 +14,7 @@ use tokio::net::lookup_host;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Key, Pass, Port, Scope, compact};
+use super::{Key, Pass, Scope};
 use crate::protocol::log;
 use crate::{Dialer, Role};
 
@@ -37,22 +37,23 @@ pub struct Grant {
 /// One host's grant from each acceptor. They are fetched ahead, so a pass costs no round trip.
 #[derive(Default)]
 pub struct Grants {
-    ports: RwLock<BTreeMap<NodeName, Port>>,
+    /// Each with the address at which this host reaches that port.
+    granted: RwLock<BTreeMap<NodeName, (SocketAddr, Grant)>>,
     changes: AtomicU64,
 }
 
 impl Grants {
     /// `None` while the members are handing over, or unless a majority of them has given a grant.
     pub fn pass(&self, scope: Scope) -> Option<Pass> {
-        let (granted, members) = (self.ports.read(), &scope.subject.membership);
+        let (granted, members) = (self.granted.read(), &scope.subject.membership);
         if members.successors.is_some() || !members.is_quorum(|it| granted.contains_key(&it.node)) {
             return None;
         }
-        let purpose = compact(&scope);
         let port_of = |member: &Member| {
-            granted.get(&member.node).map(|port| Port { key: port.key.derive(&purpose), ..*port })
+            granted.get(&member.node).map(|(address, grant)| grant.port(*address, &scope))
         };
-        Some(Pass { ports: members.members.iter().map(port_of).collect(), scope })
+        let ports = members.members.iter().map(port_of).collect();
+        Some(Pass { compute: scope.compute, subject: scope.subject, ports })
     }
 
     /// Grows whenever earlier passes may have become useless.
@@ -91,15 +92,15 @@ impl Grants {
 
     /// Gets a new grant from `node`. An acceptor of Silt 0.3 gives none.
     pub async fn fetch(&self, dialer: &Dialer, node: NodeName) -> Result<()> {
-        let Grant { bound, number, key } = log::Client::new(dialer, node).term_port().await?;
-        let name = dialer.directory().address_of(node)?;
+        let grant = log::Client::new(dialer, node).term_port().await?;
+        let (bound, name) = (grant.bound, dialer.directory().address_of(node)?);
         // A port on `::` takes IPv4 too.
         let is_served = |address: &SocketAddr| bound.is_ipv6() || address.is_ipv4();
         let address = lookup_host(&name).await?.find(is_served);
         let unserved = || Error::unavailable(format_args!("{name} has no IPv4 address"));
         let mut address = address.ok_or_else(unserved)?;
         address.set_port(bound.port());
-        self.ports.write().insert(node, Port { address, grant: number, key });
+        self.granted.write().insert(node, (address, grant));
         self.changes.fetch_add(1, SeqCst);
         Ok(())
     }

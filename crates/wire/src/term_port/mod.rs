@@ -2,13 +2,14 @@
 //!
 //! [`silt_consensus::term_port`] has the rules. This adds keys, datagrams and the asker's socket.
 //!
-//! | Key | Derived from | Known to |
+//! | Key | Is | Known to |
 //! |---|---|---|
-//! | an acceptor's [`PortKey`] | its role's private key and its name | acceptors |
-//! | a [`Grant`]'s | that, and a random number | one compute host |
-//! | a [`Pass`]'s | that, and the [`Scope`] | one session's forwarder, or the host itself |
+//! | an acceptor's [`PortKey`] | derived from its role's private key and its name | acceptors |
+//! | a [`Grant`]'s | derived from that, and a random number | one compute host |
+//! | a [`Pass`]'s | random | one session's forwarder, or the host itself |
 //!
-//! A question names its grant and scope, so an acceptor derives the key again and stores nothing.
+//! The host seals a pass's key and [`Scope`] under its grant's key. Each question carries that, and
+//! the grant's number, so an acceptor stores nothing.
 
 mod datagram;
 mod grants;
@@ -17,7 +18,9 @@ mod socket;
 use std::fmt;
 use std::net::SocketAddr;
 
-use aws_lc_rs::hmac;
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use silt_base::{ComputeId, Error, NodeName, Result, TenantId, TimelineId};
 pub use silt_consensus::term_port::{Agreement, Pace, Round, Subject, Unconfirmed, Verdict};
@@ -41,24 +44,19 @@ pub struct Scope {
 }
 
 /// Who a pass is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Holder {
     /// The compute's host, whose rate limit no client can use up.
     Host,
-    /// A forwarder, by a random number that gives each session a key of its own.
-    Session(u128),
-}
-
-impl Holder {
-    pub fn new_session() -> Self {
-        Self::Session(rand::random())
-    }
+    /// One session's forwarder.
+    Session,
 }
 
 /// What it takes to ask the term ports about one compute. It is a secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pass {
-    scope: Scope,
+    compute: ComputeId,
+    subject: Subject,
     /// In the order of the members. One that has given the host no grant has none.
     ports: Vec<Option<Port>>,
 }
@@ -68,6 +66,8 @@ struct Port {
     address: SocketAddr,
     grant: u128,
     key: Key,
+    /// The scope and `key`, which only that acceptor and the host can open.
+    sealed_scope: Bytes,
 }
 
 impl Pass {
@@ -81,7 +81,7 @@ impl Pass {
     }
 
     pub fn subject(&self) -> &Subject {
-        &self.scope.subject
+        &self.subject
     }
 
     /// The term ports that it names.
@@ -95,13 +95,25 @@ impl Pass {
 struct Key([u8; 32]);
 
 impl Key {
-    fn derive(&self, purpose: &[u8]) -> Self {
-        let tag = hmac::sign(&self.for_signing(), purpose);
-        Self(tag.as_ref().try_into().expect("the length of SHA-256"))
+    /// AES-GCM-SIV needs no unique nonce. Without one, it shows only which messages are repeats.
+    fn cipher(&self) -> Cipher {
+        Cipher(LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, &self.0).expect("32 bytes")))
+    }
+}
+
+/// Encrypts and authenticates. What is sealed as one `kind` does not open as another.
+struct Cipher(LessSafeKey);
+
+impl Cipher {
+    fn seal(&self, kind: u8, value: &impl Serialize) -> Vec<u8> {
+        let (mut bytes, nonce) = (compact(value), Nonce::assume_unique_for_key([0; _]));
+        let sealed = self.0.seal_in_place_append_tag(nonce, Aad::from([kind]), &mut bytes);
+        sealed.map(|()| bytes).expect("it is short")
     }
 
-    fn for_signing(&self) -> hmac::Key {
-        hmac::Key::new(hmac::HMAC_SHA256, &self.0)
+    fn open<T: DeserializeOwned>(&self, kind: u8, sealed: &[u8]) -> Option<T> {
+        let (mut bytes, nonce) = (sealed.to_vec(), Nonce::assume_unique_for_key([0; _]));
+        postcard::from_bytes(self.0.open_in_place(nonce, Aad::from([kind]), &mut bytes).ok()?).ok()
     }
 }
 

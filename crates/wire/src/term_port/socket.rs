@@ -6,7 +6,6 @@ use std::os::fd::OwnedFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use aws_lc_rs::hmac;
 use rustix::net::{RecvFlags, SendFlags, recv, sendto};
 use silt_base::{Context as _, Error, Lsn, Result};
 use silt_consensus::term_port::Asker;
@@ -14,7 +13,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::datagram::{self, Answer, DATAGRAM_BYTES_MAX, Head};
-use super::{Pace, Pass, Round, Unconfirmed, Verdict};
+use super::{Cipher, Pace, Pass, Round, Unconfirmed, Verdict};
 use crate::transport::lanes::watch_for_input;
 
 /// A flood of datagrams lets the other tasks of the thread run after this many.
@@ -26,7 +25,7 @@ pub struct TermPorts {
     number: u64,
     pass: Pass,
     /// In the order of the members.
-    keys: Vec<Option<hmac::Key>>,
+    keys: Vec<Option<Cipher>>,
     socket: AsyncFd<OwnedFd>,
     opened: Instant,
     /// It may be set earlier than the asker needs, since setting it anew costs a system call.
@@ -51,7 +50,7 @@ impl TermPorts {
     /// Goes on with a new pass of the same compute. Earlier rounds stay valid, and are asked again.
     pub fn renew(&mut self, pass: Pass) -> Result<()> {
         // Another compute's quorum says nothing about this one's replies.
-        if pass.scope.compute != self.pass.scope.compute {
+        if pass.compute != self.pass.compute {
             return Err(Error::invalid("the pass is that of another compute"));
         }
         let address = own_address(&pass);
@@ -146,23 +145,22 @@ impl TermPorts {
     }
 
     fn receive(&mut self, bytes: &[u8]) {
-        let key_of =
-            |head: &Head| self.keys.get(head.place)?.as_ref().filter(|_| head.asker == self.number);
-        if let Some(Answer { head, agreement }) = datagram::read_answer(bytes, key_of) {
+        let answer = datagram::read_answer(bytes, |place| self.keys.get(place)?.as_ref());
+        if let Some(Answer { head, agreement }) = answer.filter(|it| it.head.asker == self.number) {
             let member = self.pass.subject().membership.members[head.place];
             self.asker.receive(member, head.round, agreement, self.opened.elapsed());
         }
     }
 
     fn send(&mut self) {
-        let members = &self.pass.scope.subject.membership.members;
+        let members = &self.pass.subject.membership.members;
         for (member, round) in self.asker.take_questions() {
             if let Some(place) = members.iter().position(|&listed| listed == member)
                 && let (Some(Some(port)), Some(Some(key))) =
                     (self.pass.ports.get(place), self.keys.get(place))
             {
-                let head = Head { grant: port.grant, asker: self.number, round, place };
-                let question = datagram::question(key, &self.pass.scope, head);
+                let head = Head { asker: self.number, round, place };
+                let question = datagram::question(port, key, members, head);
                 // One that cannot be sent is as good as lost.
                 let _ = sendto(&self.socket, &question, SendFlags::empty(), &port.address);
             }
@@ -170,9 +168,9 @@ impl TermPorts {
     }
 }
 
-fn keys_of(pass: &Pass) -> Vec<Option<hmac::Key>> {
+fn keys_of(pass: &Pass) -> Vec<Option<Cipher>> {
     let ports = pass.ports.iter().take(pass.subject().membership.members.len());
-    ports.map(|port| Some(port.as_ref()?.key.for_signing())).collect()
+    ports.map(|port| Some(port.as_ref()?.key.cipher())).collect()
 }
 
 /// Stays on loopback if all the ports are there. A socket on `::` reaches IPv4 too.

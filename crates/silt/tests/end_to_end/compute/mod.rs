@@ -24,6 +24,7 @@ mod pacing;
 mod page_cache;
 mod patches;
 mod pipelines;
+mod port_rounds;
 mod postgres_state;
 mod read_only;
 mod restored_cluster;

@@ -190,7 +190,8 @@ fn messages_keep_their_layout() {
     compact.add_message::<silt_consensus::Reply>("writer's reply");
     compact.add_message::<ComputeId>("session's compute");
     compact.add_message::<Option<Ticket>>("session's answer");
-    compact.add_message::<(term_port::Scope, term_port::Head)>("term port's question");
+    compact.add_message::<term_port::Scope>("term port's scope");
+    compact.add_message::<term_port::Head>("term port's question");
     compact.add_message::<term_port::Answer>("term port's answer");
     tagged.add_message::<term_port::Pass>("forwarder's pass");
     tagged.add_message::<compute::SessionRequest>("session's request");
