@@ -52,6 +52,8 @@ async fn a_cold_read_makes_one_request_for_the_directory_and_one_for_the_block()
     for version in [OLD_VERSION, VERSION] {
         let node = imported(version).await.node_with(0, |options| options.disk_cache_bytes = 0);
         let timeline = node.root(name(1)).await;
+        // The chunks of one part share a request only while that is under way.
+        node.link.faults.lock().delay_min_ms = 1;
         quiesce().await;
         for (block, requests) in [(20_000, 2), (24_000, 1)] {
             let before = gets(&node);
