@@ -67,7 +67,7 @@ pub struct Tuning {
     pub chunk_bytes: usize,
     /// How many runs of like size are merged into one.
     pub merge_width: usize,
-    /// Cleanup publishes its work after this many layers' worth of history, or at most twice that.
+    /// Cleanups and merges publish their work after this many layers' worth, or at most twice that.
     pub section_layers: usize,
 }
 

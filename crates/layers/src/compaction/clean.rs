@@ -185,7 +185,7 @@ impl Owner {
     async fn thin_section(&self, keys: &KeyRange, skips_a_point: bool) -> Result<Option<Error>> {
         let Some(history) = self.claim_history().await? else { return Ok(None) };
         // Unconfirmed runs may have to be ingested again, one after another, so none is folded.
-        if history.span().1 > self.snapshot()?.published_upto {
+        if history.span().upto > self.snapshot()?.published_upto {
             self.publish().await?;
         }
         let thin = |runs, is_whole| async move {
@@ -220,7 +220,7 @@ impl Owner {
 
     /// `is_whole` if `input` is all the history, and not just a part.
     fn readers(&self, input: &Claimed, is_whole: bool, skips_a_point: bool) -> Result<Readers> {
-        let (snapshot, (_, upto)) = (self.snapshot()?, input.span());
+        let (snapshot, upto) = (self.snapshot()?, input.span().upto);
         let upto = if is_whole { upto.max(snapshot.folded_upto) } else { upto };
         let mut readers = Readers::new(&snapshot.kept, snapshot.last_kept, upto);
         if skips_a_point && readers.points.len() > 1 {

@@ -1,14 +1,11 @@
 //! Thins one section of the keys, in *pieces* that run side by side.
 //!
-//! A piece with enough garbage is *folded*: what is still read of its keys goes into the oldest run,
-//! and they leave the others. So each key's versions stay in order from run to run, though the
-//! oldest may then hold some beyond its own end. A layer that reaches out of the folded pieces is
-//! written again without their keys. All other layers stay as they are.
+//! A piece with enough garbage is *folded*: what is still read of its keys is [transferred](super::transfer)
+//! to the oldest run.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
-use silt_base::{KeyRange, KeySet, Result};
+use silt_base::{KeyRange, Result};
 
 use super::cursor::{Merged, erasures_in};
 use super::gain::{is_worthwhile, raw_bytes_in};
@@ -17,9 +14,8 @@ use super::thin::{Readers, Thinned, size, thin_erasures};
 use super::{ranges, sections};
 use crate::Owner;
 use crate::erasures::Erasures;
-use crate::format::{LayerRecord, Survey};
+use crate::format::Survey;
 use crate::sorted_run::SortedRun;
-use crate::storage::Layer;
 use crate::timeline::Uploads;
 
 /// Several for each of a tenant's merge turns, so that few stand idle at the end of a section.
@@ -40,13 +36,6 @@ struct Piece {
     uploads: Option<Uploads>,
 }
 
-/// Some keys of a layer that stay in their run, while others of its keys are folded.
-struct Remainder {
-    run: usize,
-    layer: Arc<Layer>,
-    keys: KeyRange,
-}
-
 impl Fold {
     /// Changes the snapshot in one step, or not at all. Returns a survey of what is left.
     pub async fn run(self, keys: KeyRange) -> Result<Survey> {
@@ -59,8 +48,12 @@ impl Fold {
             async move { this.thin(&ranges::clip(&erasures, &keys).into(), keys).await }
         }));
         let pieces = shared.threads.run_all(shared.merge_turns.share(), jobs).await?;
-        if pieces.iter().any(|piece| piece.uploads.is_some()) {
-            this.replace(&pieces).await?;
+        let folded = Vec::from_iter(pieces.iter().filter(|piece| piece.uploads.is_some()));
+        if !folded.is_empty() {
+            let keys = Vec::from_iter(folded.iter().map(|piece| piece.keys.clone()));
+            let uploads = folded.iter().flat_map(|piece| &piece.uploads);
+            let layers = uploads.flat_map(Uploads::layers).cloned().collect();
+            this.owner.transfer(&this.input, keys.into_iter(), layers).await?;
         }
         Ok(sections::sum(pieces.into_iter().map(|piece| piece.survey)))
     }
@@ -104,78 +97,5 @@ impl Fold {
         }
         let garbage = total.saturating_sub(kept);
         Ok((!is_worthwhile(garbage, total)).then(|| thinned.into_survey(garbage)))
-    }
-
-    async fn replace(self: &Arc<Self>, pieces: &[Piece]) -> Result<()> {
-        let shared = &self.owner.core.shared;
-        let (mut layers, remainders) = self.sort_out(pieces);
-        let jobs = Vec::from_iter(remainders.iter().map(|it| self.clone().copy(it.clone())));
-        let copies = shared.threads.run_all(shared.merge_turns.share(), jobs).await?;
-        for (remainder, copy) in remainders.iter().zip(&copies) {
-            layers[remainder.run].extend(copy.layers().iter().map(|it| remainder.resume(it)));
-        }
-        let folded = pieces.iter().flat_map(|piece| &piece.uploads);
-        layers[0].extend(folded.flat_map(Uploads::layers).cloned());
-
-        // A run that is left empty hands its stretch of positions to the one before.
-        let (mut runs, mut upto) = (Vec::new(), self.input.span().1);
-        for (run, mut layers) in self.input.runs.iter().zip(layers).rev() {
-            if !layers.is_empty() {
-                layers.sort_by_key(|layer| (layer.record.first, layer.record.resumes_at));
-                runs.insert(0, SortedRun::new(run.after, upto, layers));
-                upto = run.after;
-            }
-        }
-        self.owner.update(|snapshot| {
-            if runs.len() > 1 {
-                snapshot.folded_upto = snapshot.folded_upto.max(self.input.span().1);
-            }
-            self.input.replace(&mut snapshot.stored, runs);
-        })
-    }
-
-    /// For each run, the layers that have no folded key; and what must be kept of the others.
-    fn sort_out(&self, pieces: &[Piece]) -> (Vec<Vec<Arc<Layer>>>, Vec<Arc<Remainder>>) {
-        let folded = pieces.iter().filter(|piece| piece.uploads.is_some());
-        let left = KeySet::default().union(ranges::gaps(folded.map(|piece| piece.keys.clone())));
-        let (mut whole, mut remainders) = (vec![Vec::new(); self.input.runs.len()], Vec::new());
-        for (run, input) in self.input.runs.iter().enumerate() {
-            for layer in &input.layers {
-                for keys in left.within(layer.record.keys()) {
-                    match keys == layer.record.keys() {
-                        true => whole[run].push(layer.clone()),
-                        false => {
-                            remainders.push(Remainder { run, layer: layer.clone(), keys }.into())
-                        }
-                    }
-                }
-            }
-        }
-        (whole, remainders)
-    }
-
-    async fn copy(self: Arc<Self>, remainder: Arc<Remainder>) -> Result<Uploads> {
-        let (core, run) = (&self.owner.core, &self.input.runs[remainder.run]);
-        let alone = [SortedRun::new(run.after, run.upto, vec![remainder.layer.clone()])];
-        let mut uploads = self.owner.uploads();
-        let copy = async {
-            let erasures = erasures_in(core, &alone, &remainder.keys).await?;
-            let to = Destination::Objects(&mut uploads);
-            core.merge(&alone, remainder.keys.clone(), &erasures, to).await
-        };
-        let outcome = copy.await;
-        run.is_damaged.fetch_or(alone[0].is_damaged.load(Relaxed), Relaxed);
-        outcome.map(|()| uploads)
-    }
-}
-
-impl Remainder {
-    /// If the old layer continued a key of the layer before, so does its `copy`.
-    fn resume(&self, copy: &Arc<Layer>) -> Arc<Layer> {
-        let LayerRecord { first, resumes_at, .. } = self.layer.record;
-        match copy.record.first == first && copy.record.resumes_at < resumes_at {
-            true => Layer::stored(copy.home, LayerRecord { resumes_at, ..copy.record.clone() }),
-            false => copy.clone(),
-        }
     }
 }

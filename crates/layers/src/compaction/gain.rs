@@ -39,7 +39,7 @@ pub async fn possible_gain(
     let released: u64 = released.map(|(_, bytes)| bytes).sum();
 
     // Newer versions replace about their own weight, and are taken to be spread evenly.
-    let (from, to) = (last.upto.max(input.span().0), readers.reach());
+    let (from, to) = (last.upto.max(input.span().after), readers.reach());
     let share = to.since(from) as f64 / readers.upto.since(from).max(1) as f64;
     let replaced = (total.saturating_sub(surveyed) as f64 * share).ceil() as u64;
     match erased_bytes(core, &input.runs, keys, from, to).await {

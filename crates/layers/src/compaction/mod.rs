@@ -3,6 +3,7 @@
 //! Both read neighbouring runs in the order of their keys and write key ranges side by side.
 
 mod blocks;
+mod claims;
 mod clean;
 mod cursor;
 mod fold;
@@ -15,6 +16,7 @@ mod relink;
 mod rewrite;
 mod sections;
 mod thin;
+mod transfer;
 
 pub use clean::{Cleaned, CleanupProgress, Cleanups};
 pub use cursor::{Merged, erasures_of};

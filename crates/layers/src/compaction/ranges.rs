@@ -5,6 +5,7 @@ use std::sync::Arc;
 use silt_base::{Key, KeyRange};
 
 use crate::erasures::{Erasure, predecessor};
+use crate::format::LayerRecord;
 use crate::sorted_run::SortedRun;
 
 /// Cuts `keys` into ascending ranges in each of which `runs` store about `bytes`.
@@ -25,6 +26,12 @@ pub fn split(runs: &[Arc<SortedRun>], keys: KeyRange, bytes: u64) -> Vec<KeyRang
     }
     ranges.push(first..=*keys.end());
     ranges
+}
+
+/// Sums over the layers that end in `keys`, so that each counts for one range.
+pub fn weigh(runs: &[Arc<SortedRun>], keys: &KeyRange, size: impl Fn(&LayerRecord) -> u64) -> u64 {
+    let layers = runs.iter().flat_map(|run| run.layers_in(keys.clone()));
+    layers.filter(|layer| layer.record.last <= *keys.end()).map(|layer| size(&layer.record)).sum()
 }
 
 /// The ranges that `taken` leave out. Those must ascend, and share no key.

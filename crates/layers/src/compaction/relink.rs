@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use silt_base::Result;
+use silt_base::{Key, Result};
 
 use super::cursor::{DIRECTORIES_AT_ONCE, directory_of};
 use crate::erasures::Erasure;
@@ -12,20 +12,24 @@ use crate::sorted_run::SortedRun;
 use crate::storage::Layer;
 use crate::timeline::Core;
 
-/// The layers of at least `bytes_min` between whose bounds no other layer of `runs` has a key or an
+/// The layers of at least `bytes_min`, from `start` on, between whose bounds no other layer of `runs` has a key or an
 /// erasure, in the order of their keys.
 pub async fn untouched_layers(
     core: &Core,
     runs: &[Arc<SortedRun>],
+    start: Key,
     bytes_min: u64,
 ) -> Result<Vec<Arc<Layer>>> {
-    let layers = || runs.iter().flat_map(|run| run.layers.iter().map(move |layer| (run, layer)));
+    let layers = || {
+        runs.iter().flat_map(|run| run.layers_in(start..=Key::MAX).map(move |layer| (run, layer)))
+    };
     let mut candidates = Vec::from_iter(layers().map(|(_, layer)| layer.clone()));
     candidates.retain(|layer| {
         let LayerRecord { first, last, .. } = layer.record;
         let encloses = |other: &Layer| other.record.first < first && last < other.record.last;
         let mut overlapping = runs.iter().flat_map(|run| run.layers_in(first..=last));
-        layer.record.bytes() >= bytes_min
+        first >= start
+            && layer.record.bytes() >= bytes_min
             && overlapping.all(|other| Arc::ptr_eq(other, layer) || encloses(other))
     });
     candidates.sort_unstable_by_key(|layer| layer.record.first);

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use silt_base::{Lsn, Result};
+use silt_base::Result;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::background::{Turn, blocking};
 use crate::erasures::Erasure;
-use crate::format::{NewLayer, RunWriter};
+use crate::format::{NewLayer, RunWriter, Span};
 use crate::metrics::METRICS;
 use crate::sorted_run::SortedRun;
 use crate::storage::Layer;
@@ -34,9 +34,9 @@ impl Claimed {
         first.map(|first| list.splice(first..first + self.runs.len(), replacement)).is_some()
     }
 
-    /// The positions that the runs cover: after the first, up to the second.
-    pub fn span(&self) -> (Lsn, Lsn) {
-        (self.runs[0].after, self.runs[self.runs.len() - 1].upto)
+    /// The positions that the runs cover.
+    pub fn span(&self) -> Span {
+        Span { after: self.runs[0].after, upto: self.runs[self.runs.len() - 1].upto }
     }
 }
 

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use silt_base::{Key, KeyRange, Lsn, Result};
 
 use super::gain::{is_worthwhile, possible_gain};
-use super::ranges;
+use super::ranges::{self, weigh};
 use super::rewrite::Claimed;
 use super::thin::Readers;
 use crate::Owner;
@@ -54,12 +54,6 @@ pub fn with_garbage_after(snapshot: &Snapshot, position: Lsn, section_bytes: u64
         (*keys.end(), Survey { garbage, ..survey })
     };
     sections.map(add).collect()
-}
-
-/// Sums over the layers that end in `keys`, so that each counts for one section.
-fn weigh(runs: &[Arc<SortedRun>], keys: &KeyRange, size: impl Fn(&LayerRecord) -> u64) -> u64 {
-    let layers = runs.iter().flat_map(|run| run.layers_in(keys.clone()));
-    layers.filter(|layer| layer.record.last <= *keys.end()).map(|layer| size(&layer.record)).sum()
 }
 
 /// Joins neighbours that have less than `bytes` together, and splits what has over twice as much.

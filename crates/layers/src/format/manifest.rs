@@ -26,6 +26,7 @@ enum Addition {
     LastKept(Lsn),
     /// The [`LayerRecord::index`] of every layer, run by run.
     Indexes(Vec<Option<IndexRecord>>),
+    Merging(Vec<Span>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,7 +40,7 @@ pub struct Manifest {
     /// Versions that only other positions would read may be gone.
     pub kept: Retention,
     pub surveys: Surveys,
-    /// Cleanup has moved some keys' versions and erasures up to here into an earlier run than that of
+    /// Cleanups and merges have moved some keys' versions and erasures up to here into an earlier run than that of
     /// their position. Each key's are still in order from run to run.
     pub folded_upto: Lsn,
     /// The bounds of the layers that an image has lost. Its `kept` has the positions of its timeline
@@ -48,9 +49,19 @@ pub struct Manifest {
     /// Later versions may be gone, whatever `kept` says.
     #[serde(skip)]
     pub last_kept: Option<Lsn>,
+    /// The merges that have sections left, oldest first. No read depends on this.
+    #[serde(skip)]
+    pub merging: Vec<Span>,
     /// It was read without a seal, so it may belong elsewhere.
     #[serde(skip)]
     pub is_unsealed: bool,
+}
+
+/// The positions of neighbouring runs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Span {
+    pub after: Lsn,
+    pub upto: Lsn,
 }
 
 /// By the last key of their sections. Each section begins after the one before.
@@ -125,8 +136,11 @@ impl Manifest {
     fn fields(&self) -> (u8, Vec<u8>) {
         let layers = self.runs.iter().flat_map(|run| &run.layers);
         let indexes = Vec::from_iter(layers.map(|layer| layer.index));
-        if indexes.iter().any(Option::is_some) {
-            let mut additions = vec![Addition::Indexes(indexes)];
+        let mut additions = Vec::new();
+        additions.extend(indexes.iter().any(Option::is_some).then_some(Addition::Indexes(indexes)));
+        additions
+            .extend((!self.merging.is_empty()).then(|| Addition::Merging(self.merging.clone())));
+        if !additions.is_empty() {
             additions.extend(self.last_kept.map(Addition::LastKept));
             return (VERSION_WITH_ADDITIONS, serialize(&(self, additions)));
         }
@@ -139,6 +153,7 @@ impl Manifest {
     fn with(mut self, addition: Addition) -> Result<Self> {
         match addition {
             Addition::LastKept(last_kept) => self.last_kept = Some(last_kept),
+            Addition::Merging(spans) => self.merging = spans,
             Addition::Indexes(indexes) => {
                 let layers = Vec::from_iter(self.runs.iter_mut().flat_map(|run| &mut run.layers));
                 if layers.len() != indexes.len() {

@@ -58,6 +58,8 @@ struct Ledger {
     manifests: Vec<ManifestName>,
     /// Whether the last of them is known to exist and to match the snapshot.
     is_current: bool,
+    /// The position of the last of them that the catalog has confirmed.
+    confirmed_upto: Lsn,
     /// How far each hold of this owner epoch goes that may exist.
     holds: BTreeSet<Lsn>,
     /// Whether earlier owner epochs' orphans were collected.
@@ -163,7 +165,8 @@ impl Owner {
         let mut unlisted = self.ownership.ledger.lock().layers.clone();
         let snapshot = self.write_manifest().await?;
         // Ingest waits for merges, so they must not wait for the catalog. They delete nothing.
-        self.confirm().await.inspect_err(|_| self.start_merge())?;
+        self.confirm().await.inspect_err(|_| self.start_merges())?;
+        self.ownership.ledger.lock().confirmed_upto = snapshot.stored_upto;
         self.core.update(|current| {
             current.published_upto = snapshot.stored_upto;
             current.unconfirmed.retain(|run| run.upto > snapshot.stored_upto);
@@ -178,8 +181,13 @@ impl Owner {
             tracing::warn!(%error, "{} leaves unused objects for later", self.core.home);
         }
         drop(publishing);
-        self.start_merge();
+        self.start_merges();
         Ok(snapshot.stored_upto)
+    }
+
+    /// Every successor's manifest goes at least this far.
+    pub(crate) fn confirmed_upto(&self) -> Lsn {
+        self.ownership.ledger.lock().confirmed_upto
     }
 
     /// The snapshot, as long as this is its owner.
@@ -270,7 +278,7 @@ impl Owner {
                 }
             })?;
             // A backlog takes long to upload, and its runs count against ingest until they are merged.
-            self.start_merge();
+            self.start_merges();
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use silt_base::{Error, KeySet, Lsn, Result, Retention};
 
 use super::{Core, Ownership};
-use crate::format::{Manifest, Surveys};
+use crate::format::{Manifest, Span, Surveys};
 use crate::memtable::Memtable;
 use crate::sorted_run::SortedRun;
 use crate::storage::{Home, ManifestName};
@@ -32,11 +32,12 @@ pub struct Snapshot {
     pub open: Arc<Memtable>,
     /// Only shrinks, while the stored runs descend from one manifest.
     pub kept: Arc<Retention>,
-    /// These four are as in [`Manifest`].
+    /// These five are as in [`Manifest`].
     pub surveys: Arc<Surveys>,
     pub folded_upto: Lsn,
     pub freed: Arc<KeySet>,
     pub last_kept: Option<Lsn>,
+    pub merging: Vec<Span>,
     /// The manifest that was last adopted or written.
     pub manifest: Option<ManifestName>,
     pub ownership: Option<Arc<Ownership>>,
@@ -76,6 +77,7 @@ impl Snapshot {
             folded_upto: manifest.folded_upto,
             freed: Arc::new(manifest.freed),
             last_kept: manifest.last_kept,
+            merging: manifest.merging,
             manifest: name,
             ownership: None,
         })
@@ -91,6 +93,7 @@ impl Snapshot {
             folded_upto: self.folded_upto,
             freed: KeySet::clone(&self.freed),
             last_kept: self.last_kept,
+            merging: self.merging.clone(),
             is_unsealed: false,
         }
     }

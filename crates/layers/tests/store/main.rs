@@ -9,6 +9,7 @@ mod large_records;
 mod large_tenants;
 mod last_copy;
 mod limits;
+mod long_merges;
 mod merges;
 mod model;
 mod overflow;
