@@ -22,6 +22,11 @@ pub fn return_memory_with(call: fn()) {
     RETURN_MEMORY.get_or_init(|| call);
 }
 
+/// Returns the calling thread's free memory, and all that belongs to no thread.
+pub fn return_memory() {
+    RETURN_MEMORY.get().inspect(|call| call());
+}
+
 /// Threads for background work. Dropping it abandons their work, so it may be done in a task.
 pub struct Background(Option<Runtime>);
 

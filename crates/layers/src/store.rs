@@ -25,6 +25,8 @@ const UPLOADS_AT_ONCE: usize = 8;
 const MERGES_AT_ONCE: usize = 8;
 const MERGES_PER_TENANT: usize = 6;
 const MANIFESTS_AT_ONCE: usize = 16;
+/// Room for one whole memtable, so that ingest goes on however short memory is.
+const UNFLUSHED_PERCENT_MIN: u64 = 25;
 
 /// Opens timelines and images. It keeps nothing of one that nobody holds.
 #[derive(Clone)]
@@ -209,9 +211,9 @@ impl Store {
         self.0.cache.shed();
     }
 
-    /// Lets the memory cache have only `percent` of its size, until the next call. It evicts what
-    /// is too much, so call it where blocking is allowed.
-    pub fn limit_memory_cache(&self, percent: u64) {
+    /// Holds the memory cache and the memtables to `percent` of their sizes. It may block for a while.
+    pub fn limit_memory(&self, percent: u64) {
+        self.0.unflushed.allow_percent(percent.max(UNFLUSHED_PERCENT_MIN));
         self.0.cache.limit_memory(percent);
     }
 

@@ -1,7 +1,7 @@
-//! Keeps the process below its memory limit, by making the cache give way.
+//! Keeps the process below its memory limit, by making the cache and the memtables give way.
 //!
 //! Each use of memory has a bound, but the allocator's share has none, and all may peak at once.
-//! The cache is the one use that can shrink at any moment.
+//! The cache can shrink at any moment, and memtables as fast as they are flushed.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -24,10 +24,15 @@ pub(crate) async fn keep_below(limit: u64, store: Store) -> Infallible {
         tokio::time::sleep(INTERVAL).await;
         let limit = limit + store.disk_index_bytes();
         let percent = resident_bytes().map_or(100, |resident| cache_percent(resident, limit));
-        if percent != applied {
+        if percent < 100 || applied < 100 {
             let store = store.clone();
+            let shrink = move || {
+                store.limit_memory(percent);
+                // The allocator would keep what is freed for a second, in which loads free hundreds of MiB.
+                silt_base::runtimes::return_memory();
+            };
             // It fails only when the runtime is shutting down.
-            let _ = tokio::task::spawn_blocking(move || store.limit_memory_cache(percent)).await;
+            let _ = tokio::task::spawn_blocking(shrink).await;
             applied = percent;
         }
     }

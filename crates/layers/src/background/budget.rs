@@ -8,6 +8,8 @@ use silt_base::metrics::Gauge;
 
 pub struct Budget {
     pub limit: u64,
+    /// How much of `limit` may be used for now.
+    percent: AtomicU64,
     used: AtomicU64,
     gauge: Gauge,
 }
@@ -20,7 +22,20 @@ pub struct Charge {
 
 impl Budget {
     pub fn new(limit: u64, gauge: &Gauge) -> Arc<Self> {
-        Arc::new(Self { limit, used: AtomicU64::new(0), gauge: gauge.clone() })
+        Arc::new(Self {
+            limit,
+            percent: AtomicU64::new(100),
+            used: AtomicU64::new(0),
+            gauge: gauge.clone(),
+        })
+    }
+
+    pub fn present_limit(&self) -> u64 {
+        self.limit / 100 * self.percent.load(Relaxed)
+    }
+
+    pub fn allow_percent(&self, percent: u64) {
+        self.percent.store(percent, Relaxed);
     }
 
     pub fn used(&self) -> u64 {

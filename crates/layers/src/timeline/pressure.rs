@@ -82,8 +82,8 @@ impl Core {
     pub(super) async fn wait_for_room(self: &Arc<Self>) -> Result<()> {
         let (memory, mut steps) = (&self.shared.unflushed, 0);
         loop {
-            if memory.used() > memory.limit / 4 * 3 {
-                self.shared.writers.shed(memory.limit / 2);
+            if memory.used() > memory.present_limit() / 4 * 3 {
+                self.shared.writers.shed(memory.present_limit() / 2);
             }
             let reload = self.reloading.try_read().is_err().then_some("it is being reloaded");
             let Some(shortage) = reload.or(self.shortage(&self.snapshot())) else { return Ok(()) };
@@ -125,7 +125,7 @@ impl Core {
 
     fn shortage(&self, snapshot: &Snapshot) -> Option<&'static str> {
         let memory = &self.shared.unflushed;
-        if memory.used() >= memory.limit || snapshot.frozen.len() >= FROZEN_MAX {
+        if memory.used() >= memory.present_limit() || snapshot.frozen.len() >= FROZEN_MAX {
             Some("flushing is behind")
         } else if self.crowds_disk(snapshot) && !self.may_overflow(snapshot) {
             Some("too much of it is not uploaded")

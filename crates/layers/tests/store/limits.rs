@@ -242,8 +242,35 @@ async fn the_memory_cache_gives_way_and_grows_back() {
     let head = append(&timeline, [Change::Write(key(0), delta(0))]).await;
     let replayed = async || timeline.get(key(0), head).await.unwrap().records_replayed;
     assert_eq!([replayed().await, replayed().await], [1, 0]);
-    node.store.limit_memory_cache(0);
+    node.store.limit_memory(0);
     assert_eq!([replayed().await, replayed().await], [1, 1]);
-    node.store.limit_memory_cache(100);
+    node.store.limit_memory(100);
     assert_eq!([replayed().await, replayed().await], [1, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn memtables_give_way_while_memory_is_short() {
+    const LIMIT: u64 = 4 << 20;
+    let node = World::new().await.node_with(0, |options| {
+        (options.unflushed_bytes, options.tuning.memtable_bytes) = (LIMIT, 1 << 20);
+    });
+    let mut timelines = Vec::new();
+    for number in 1..=8 {
+        timelines.push(node.root(name(number)).await);
+    }
+    let peak_of_load = async |seed| {
+        let mut peak = 0;
+        for first in (0..1500).step_by(50) {
+            for timeline in &timelines {
+                write_pages(timeline, first..first + 50, seed).await;
+            }
+            peak = timelines.iter().map(|it| it.backlog().unflushed_bytes).sum::<u64>().max(peak);
+        }
+        peak
+    };
+    node.store.limit_memory(0);
+    assert!(peak_of_load(1).await < LIMIT / 3);
+    node.store.limit_memory(100);
+    assert!(peak_of_load(2).await > LIMIT / 2);
+    assert_pages(&timelines[7], 0..1500, 2, timelines[7].ingested()).await;
 }
