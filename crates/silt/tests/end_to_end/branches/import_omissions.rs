@@ -68,12 +68,9 @@ async fn the_servers_settings_come_along_from_every_kind_of_source() {
         app
     };
     let (whole, one) = (url(&source, "postgres") + " --database postgres", url(&source, "reader"));
-    let unlisted = url(&source, "backup") + " --database postgres";
-    let (app, copy, _) = tokio::join!(
-        import("running", &whole),
-        import("copied", &one),
-        import("unlisted", &unlisted)
-    );
+    let (app, copy) = tokio::join!(import("running", &whole), import("copied", &one));
+    // Not beside the first: one base backup's checkpoint can remove the WAL that another is about to ask for.
+    import("unlisted", &(url(&source, "backup") + " --database postgres")).await;
     assert_eq!(copy.number("SELECT count(*) FROM pg_parameter_acl").await, 0);
     app.execute("CREATE DATABASE later").await;
     for (database, zone) in [("later", "America/Los_Angeles"), ("tokyo", "Asia/Tokyo")] {
