@@ -40,6 +40,7 @@ releases!(
     from_version_5: "version-5",
     from_version_6: "version-6",
     from_0a3459b5: "0a3459b5",
+    from_version_7: "version-7",
 );
 
 #[test]
