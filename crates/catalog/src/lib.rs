@@ -18,6 +18,7 @@ use silt_base::{Error, Result};
 use tokio::sync::mpsc;
 
 pub use etcd::{EtcdOptions, EtcdTls};
+use transaction::Guessing;
 pub use transaction::{Transaction, batches};
 
 /// The most keys that one transaction may read, and the most that it may write: etcd's default.
@@ -46,6 +47,8 @@ struct Commit {
     checks: Vec<(String, Option<Entry>)>,
     /// No value deletes the key. No key appears twice, and there is at least one.
     writes: Vec<(String, Option<Vec<u8>>)>,
+    /// Keys whose guesses the reply is to bring up to date, if it has room for them.
+    refreshed: Vec<String>,
 }
 
 /// A handle on the store. Clones share it.
@@ -114,14 +117,27 @@ impl Catalog {
     }
 
     pub fn begin(&self) -> Transaction {
-        Transaction::new(self.clone(), false)
+        Transaction::new(self.clone(), Guessing::Nothing)
     }
 
     /// A transaction whose reads are guesses: what this process last saw, or else what one member of
     /// etcd has applied. They cost at most one round trip, and may be of any age, so nothing may
     /// rest on them until the transaction has committed or has been found current.
     pub fn begin_guessing(&self) -> Transaction {
-        Transaction::new(self.clone(), matches!(*self.0, Backend::Etcd(_)))
+        self.begin_with(Guessing::Everything)
+    }
+
+    /// The same, after a guessing transaction has turned out not to be current. That has corrected
+    /// the guesses of all its keys, those that it expected to be absent too.
+    pub fn begin_guessing_again(&self) -> Transaction {
+        self.begin_with(Guessing::WhatWasSeen)
+    }
+
+    fn begin_with(&self, guessing: Guessing) -> Transaction {
+        match *self.0 {
+            Backend::Embedded(_) => self.begin(),
+            Backend::Etcd(_) => Transaction::new(self.clone(), guessing),
+        }
     }
 
     async fn guess(&self, key: &str) -> Result<Option<Entry>> {

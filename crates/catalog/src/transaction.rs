@@ -15,14 +15,29 @@ use crate::{Catalog, Commit, Entry, TRANSACTION_BYTES_MAX, TRANSACTION_KEYS_MAX}
 /// side.
 pub struct Transaction {
     catalog: Catalog,
-    is_guessing: bool,
+    guessing: Guessing,
     reads: Mutex<BTreeMap<String, Option<Entry>>>,
     writes: Mutex<BTreeMap<String, Option<Vec<u8>>>>,
+    refreshed: Mutex<Vec<String>>,
+}
+
+/// Which of a transaction's reads ask nobody.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Guessing {
+    Nothing,
+    WhatWasSeen,
+    /// Also that the keys which it expects to be absent are.
+    Everything,
 }
 
 impl Transaction {
-    pub(crate) fn new(catalog: Catalog, is_guessing: bool) -> Self {
-        Self { catalog, is_guessing, reads: Mutex::default(), writes: Mutex::default() }
+    pub(crate) fn new(catalog: Catalog, guessing: Guessing) -> Self {
+        let (reads, writes, refreshed) = Default::default();
+        Self { catalog, guessing, reads, writes, refreshed }
+    }
+
+    fn is_guessing(&self) -> bool {
+        self.guessing != Guessing::Nothing
     }
 
     /// The key's value as this transaction has written it, or else as it first read it.
@@ -31,7 +46,7 @@ impl Transaction {
             return Ok(written.clone());
         }
         let known = self.reads.lock().contains_key(key);
-        let fetched = match (known, self.is_guessing) {
+        let fetched = match (known, self.is_guessing()) {
             (true, _) => None,
             (false, true) => self.catalog.guess(key).await?,
             (false, false) => self.catalog.get_unconfirmed(key).await?,
@@ -43,10 +58,16 @@ impl Transaction {
 
     /// If the transaction guesses, it guesses that `key` is absent without asking.
     pub fn expect_absent(&self, key: &str) {
-        if self.is_guessing {
+        if self.guessing == Guessing::Everything {
             self.catalog.guess_absent(key);
             self.reads.lock().entry(key.to_owned()).or_insert(None);
         }
+    }
+
+    /// Has a successful commit bring the guess of `key` up to date, which takes no further request.
+    /// The commit does not depend on that key.
+    pub fn refresh_guess(&self, key: String) {
+        self.refreshed.lock().push(key);
     }
 
     pub fn put(&self, key: String, value: Vec<u8>) {
@@ -74,7 +95,7 @@ impl Transaction {
     /// read, where there is no second copy to ask, needs no second look: two may be of different moments.
     pub async fn is_confirmed(&self) -> Result<bool> {
         let is_sure =
-            !self.is_guessing && !self.catalog.can_confirm() && self.reads.lock().len() <= 1;
+            !self.is_guessing() && !self.catalog.can_confirm() && self.reads.lock().len() <= 1;
         Ok(is_sure || self.is_current().await?)
     }
 
@@ -90,8 +111,9 @@ impl Transaction {
         }
         let reads = std::mem::take(&mut *self.reads.lock());
         let writes = std::mem::take(&mut *self.writes.lock());
-        let checks = reads.into_iter().collect();
-        self.catalog.commit(Commit { checks, writes: writes.into_iter().collect() }).await
+        let (checks, writes) = (reads.into_iter().collect(), writes.into_iter().collect());
+        let refreshed = std::mem::take(&mut *self.refreshed.lock());
+        self.catalog.commit(Commit { checks, writes, refreshed }).await
     }
 }
 

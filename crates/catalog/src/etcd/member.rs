@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use etcd_client::{
     Client, ConnectOptions, GetOptions, GetResponse, KeyValue, KvClient, ResponseHeader, Txn,
+    TxnOpResponse,
 };
 use parking_lot::Mutex;
 use silt_base::waits::{self, On};
@@ -30,6 +31,14 @@ pub struct Query {
     pub limit: usize,
     /// The moment to read at, or `None` for the present.
     pub at: Option<EtcdRevision>,
+}
+
+/// One member's reply to a commit.
+pub struct Committed {
+    /// `None` if a comparison failed.
+    pub revision: Option<EtcdRevision>,
+    /// What the request has read besides, in its order.
+    pub reads: Vec<Result<Option<Entry>>>,
 }
 
 pub struct Member {
@@ -118,10 +127,14 @@ impl Member {
         }
     }
 
-    /// The revision of the commit, or `None` if a comparison failed.
-    pub async fn commit(&self, request: Txn) -> Result<Option<EtcdRevision>> {
+    pub async fn commit(&self, request: Txn) -> Result<Committed> {
         let reply = patiently(self.client.clone().txn(request)).await?;
-        reply.succeeded().then(|| revision_in(reply.header())).transpose()
+        let revision = reply.succeeded().then(|| revision_in(reply.header())).transpose()?;
+        let reads = reply.op_responses().into_iter().filter_map(|response| match response {
+            TxnOpResponse::Get(read) => Some(self.entries(&read).map(|mut found| found.pop())),
+            _ => None,
+        });
+        Ok(Committed { revision, reads: reads.collect() })
     }
 
     pub fn report_damage(&self, evidence: impl std::fmt::Display) {

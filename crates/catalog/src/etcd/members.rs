@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use silt_base::waits::{self, On, Waits};
 use silt_base::{Error, Result};
 
-use super::member::{EtcdRevision, Member, Query, unavailable};
+use super::member::{Committed, EtcdRevision, Member, Query, unavailable};
 use crate::Entry;
 
 /// With fewer, a second opinion could not be had while one member is down.
@@ -123,7 +123,14 @@ impl Members {
     ///
     /// Never repeated here: a second attempt could take the first one's writes for a conflict.
     /// So it goes only to a member that has just answered, as one nearly always has.
-    pub async fn commit(&self, request: Txn, probe: Query, written: Vec<Entry>) -> Result<bool> {
+    /// That member's reply, which nobody confirms, is shown to `learn` at once.
+    pub async fn commit(
+        &self,
+        request: Txn,
+        probe: Query,
+        written: Vec<Entry>,
+        learn: impl FnOnce(&Committed),
+    ) -> Result<bool> {
         let first = self.order.lock()[0];
         if !self.all[first].has_just_answered() {
             self.read_unconfirmed(probe.clone()).await?;
@@ -132,7 +139,7 @@ impl Members {
         let commit = async {
             let revision = tokio::select! {
                 biased;
-                revision = self.all[member].commit(request) => revision?,
+                reply = self.all[member].commit(request) => reply.inspect(learn)?.revision,
                 outcome = waits::uncounted(Box::pin(self.watch_commit(member, &probe, &written))) => {
                     // The commit and the read that showed it. A count must never read low.
                     waits::add(Waits::default().plus(2, On::Catalog));

@@ -14,11 +14,11 @@ use quick_cache::sync::Cache;
 use silt_base::{Error, Result};
 use tokio::sync::mpsc;
 
-use self::member::{Member, Query, REQUEST_TIMEOUT};
+use self::member::{Committed, Member, Query, REQUEST_TIMEOUT};
 use self::members::Members;
 use self::scan_range::ScanRange;
 use self::seal::seal;
-use crate::{Commit, Entry, Revision, SNAPSHOT_PAGE, abandoned};
+use crate::{Commit, Entry, Revision, SNAPSHOT_PAGE, TRANSACTION_KEYS_MAX, abandoned};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// About six for each of 40,000 tenants, at some 300 bytes each.
@@ -145,7 +145,23 @@ impl Etcd {
             Some(value) => TxnOp::put(self.stored_key(key), seal(key, value, revision), None),
             None => TxnOp::delete(self.stored_key(key), None),
         });
-        let request = Txn::new().when(Vec::from_iter(checks)).and_then(Vec::from_iter(writes));
+        // If it fails, the next attempt need not read the keys again.
+        let checked = Vec::from_iter(commit.checks.iter().map(|(key, _)| key));
+        let room = TRANSACTION_KEYS_MAX - commit.writes.len();
+        let refreshed = Vec::from_iter(commit.refreshed.iter().take(room));
+        let get = |key: &&String| TxnOp::get(self.stored_key(key), None);
+        let request = Txn::new()
+            .when(Vec::from_iter(checks))
+            .and_then(Vec::from_iter(writes.chain(refreshed.iter().map(get))))
+            .or_else(Vec::from_iter(checked.iter().map(get)));
+        let learn = |reply: &Committed| {
+            let keys = if reply.revision.is_some() { &refreshed } else { &checked };
+            for (key, read) in keys.iter().zip(&reply.reads) {
+                if let Ok(entry) = read {
+                    self.correct_guess(key, || entry.clone());
+                }
+            }
+        };
 
         // One write shows that all were made. A put shows it best, since it bears `revision`.
         let shown = commit.writes.iter().max_by_key(|(_, value)| value.is_some());
@@ -154,7 +170,7 @@ impl Etcd {
             Some(Entry { key: key.clone(), value: value.clone()?, revision })
         };
         let (probe, written) = (self.query(key), Vec::from_iter(entry(key, value)));
-        let is_applied = self.members.commit(request, probe, written).await?;
+        let is_applied = self.members.commit(request, probe, written, learn).await?;
         for (key, value) in commit.writes.iter().filter(|_| is_applied) {
             self.correct_guess(key, || entry(key, value));
         }

@@ -14,7 +14,7 @@ use silt_catalog::Catalog;
 use tokio::sync::watch;
 
 use super::trace::Traces;
-use super::{Clock, Key, Read, Row, Unconfirmed, decode, encode_for_cluster};
+use super::{Clock, Edition, Key, Raises, Read, Row, Unconfirmed, decode, encode_for_cluster};
 use crate::metrics::METRICS;
 
 const SCAN_PAGE: usize = 1000;
@@ -73,7 +73,7 @@ impl Rows {
 
     /// For the path of a run. A transaction's first attempt works on guessed rows, so it waits for
     /// etcd only once: to commit, or to find all its rows current. After a wrong guess it runs again
-    /// on real reads. Its body must therefore do nothing with a stale row that cannot be undone.
+    /// on what that has shown, and then on real reads. Its body must therefore do nothing with a stale row that cannot be undone.
     pub fn speculative(&self) -> Self {
         Self { is_guessing: true, ..self.clone() }
     }
@@ -231,6 +231,10 @@ impl Rows {
         if let Some((trace, _)) = &traced {
             // So the raise need not wait to read it.
             self.catalog.guess_absent(&trace.key().0);
+            // Other controllers' raises change these, and this commit's would guess them wrong.
+            for key in [Key::<Edition>::all().0, Key::<Raises>::all().0] {
+                transaction.inner.refresh_guess(key);
+            }
         }
         let outcome = transaction.inner.commit().await;
         // Before the commit is counted, so that a raise which covers it looks for its trace.
@@ -274,10 +278,13 @@ impl Attempts {
         if self.begun >= ATTEMPTS_WITHOUT_PAUSE && self.began.elapsed() >= CONTENTION_PATIENCE {
             return Err(Error::busy("too many requests are changing the same thing; retry later"));
         }
-        let (catalog, guesses) =
-            (self.rows.catalog().await?, self.rows.is_guessing && self.begun == 0);
+        let catalog = self.rows.catalog().await?;
         self.begun += 1;
-        Ok(Transaction::new(if guesses { catalog.begin_guessing() } else { catalog.begin() }))
+        Ok(Transaction::new(match (self.rows.is_guessing, self.begun) {
+            (true, 1) => catalog.begin_guessing(),
+            (true, 2) => catalog.begin_guessing_again(),
+            _ => catalog.begin(),
+        }))
     }
 
     /// Passes `outcome` on. But a failure counts only if it was reached from current rows, and
