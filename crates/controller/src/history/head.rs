@@ -66,6 +66,11 @@ impl History {
     /// A writer is recorded before it is elected. So if no host runs one that the catalog shows now,
     /// the one that `head` has seen is over, or is meant to be.
     async fn complete(&self, timeline: &Timeline, log: &Log, head: Head) -> Result<Head> {
+        // Every writer saves a checkpoint before its first session, so none has had one since this
+        // head was settled. To guess the slot would not do: it may have come and gone meanwhile.
+        if self.settled.get(&Abandoned::new(timeline, &head)) == Some(false) {
+            return Ok(head);
+        }
         let slot = self.rows.get(&Slot::of_writers(timeline.id)).await?;
         let writers =
             slot.map_or(Vec::new(), |it| [it.deposed, Vec::from_iter(it.current)].concat());
