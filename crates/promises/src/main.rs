@@ -1,6 +1,7 @@
 //! Checks Silt's promises from the outside. `docs/promises.md` says which check covers which.
 
 mod checker;
+mod cue;
 mod nemesis;
 mod record;
 mod workload;

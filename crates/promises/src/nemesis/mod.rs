@@ -38,7 +38,8 @@ use crate::record::Recorder;
 
 /// Dealt like cards, so that a short run meets most kinds. Others come only when they are asked for.
 #[rustfmt::skip]
-const DECK: [FaultKind; 34] = [
+const DECK: [FaultKind; 38] = [
+    AimedKill, AimedKill, AimedPause, AimedPause,
     Kill, Kill, Kill, Kill, Pause, Pause, Pause, Slow, Partition, Partition, OneWayPartition,
     OneWayPartition, PacketLoss, EmptyDisk, EmptyDisk, OldDisk, FullDisk, FullDisk, FlippedBits,
     FlippedBits, DamagedObjects, SkewedClock, NoMajority, Blackout, Retirement, Retirement,
@@ -136,6 +137,11 @@ impl<'a> Dealer<'a> {
             EmptyDisk => weighted.chain(frail(Kind::Etcd)).collect(),
             OldDisk => weighted.collect(),
             UnwitnessedOldDisk => frail(Kind::Acceptor).collect(),
+            AimedKill | AimedPause => {
+                use Kind::{Acceptor, Compute, Controller, Etcd, Gateway};
+                let on_the_way = [Controller, Controller, Compute, Gateway, Acceptor, Etcd];
+                on_the_way.into_iter().flat_map(|kind| cluster.of(kind)).collect()
+            }
             CutFromHosts => cluster.of(Kind::Controller).collect(),
             DamagedCatalog | OldCatalogMember => frail(Kind::Etcd).collect(),
             Retirement => {

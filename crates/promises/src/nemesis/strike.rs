@@ -14,6 +14,7 @@ use super::cluster::Cluster;
 use super::network::{Barrier, Cut};
 use super::node::{Kind, Node, STOP_PATIENCE};
 use super::{clock, disk, drain, etcd};
+use crate::cue;
 use crate::record::{Fault, FaultKind, Span, now};
 
 const HOLD_MS: std::ops::Range<u64> = 300..7000;
@@ -25,6 +26,8 @@ const NO_MAJORITY_HOLD: Duration = Duration::from_secs(8);
 const CUT_FROM_HOSTS_HOLD: Duration = Duration::from_secs(12);
 /// Long enough for a node to start, or to find that it cannot.
 const SETTLE: Duration = Duration::from_secs(3);
+const AIM_PATIENCE: Duration = Duration::from_secs(3);
+const AIM_DELAY_MAX: Duration = Duration::from_millis(150);
 const SIGNAL_DELIVERY: Duration = Duration::from_millis(200);
 const STUTTER_MS_MAX: u64 = 300;
 const BREATH: Duration = Duration::from_millis(20);
@@ -51,6 +54,14 @@ impl<'a> Strike<'a> {
         let span = match self.kind {
             FaultKind::Kill | FaultKind::Blackout => Some(self.kill(&nodes, None).await?),
             FaultKind::Pause => Some(self.pause(&nodes, None).await),
+            FaultKind::AimedKill => {
+                self.aim(FaultKind::Kill).await;
+                Some(self.kill(&nodes, None).await?)
+            }
+            FaultKind::AimedPause => {
+                self.aim(FaultKind::Pause).await;
+                Some(self.pause(&nodes, None).await)
+            }
             FaultKind::NoMajority => Some(self.take_the_majority(&nodes).await?),
             FaultKind::Slow => Some(self.stutter().await),
             FaultKind::Partition => self.cut(&[Cut::Everything]).await?,
@@ -98,6 +109,16 @@ impl<'a> Strike<'a> {
                 cluster.nodes.iter().filter(|it| is_durable(it) || self.random.random()).collect()
             }
             _ => vec![self.node],
+        }
+    }
+
+    /// Returns at some step of a fork that is started early, from its request to its first answer.
+    /// The early steps are the shortest, so each tenfold of the delay is as likely as the next.
+    async fn aim(&mut self, recorded_as: FaultKind) {
+        self.kind = recorded_as;
+        let delay = AIM_DELAY_MAX.div_f64(100_f64.powf(self.random.random()));
+        if timeout(AIM_PATIENCE, cue::EARLY_FORK.notified()).await.is_ok() {
+            sleep(delay).await;
         }
     }
 

@@ -20,6 +20,10 @@ pub struct Fault {
 pub enum FaultKind {
     Kill,
     Pause,
+    /// A kill that is aimed at the steps of a fork which is started early. It is recorded as a kill.
+    AimedKill,
+    /// The same for a pause.
+    AimedPause,
     Slow,
     Partition,
     OneWayPartition,

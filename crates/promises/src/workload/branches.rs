@@ -9,9 +9,11 @@ use silt_base::{ErrorKind, Result};
 use super::Client;
 use super::lane_writer::LaneWriter;
 use super::world::{Branch, Landmark};
+use crate::cue;
 use crate::record::{LANES, Operation, fork_name, now};
 
 const FORK_PAUSE_MS: u64 = 1200;
+const EARLY_FORK_PAUSE_MS: u64 = 2400;
 const REVISIT_PAUSE_MS: u64 = 1500;
 const FORKS_MAX: usize = 16;
 const COMMITS_PER_VISIT_MAX: u32 = 30;
@@ -59,6 +61,37 @@ impl Client {
         parent: &Branch,
         landmark: Option<Landmark>,
     ) -> Result<Arc<Branch>> {
+        let (api, tenant) = (self.world.api.clone(), self.tenant().name.clone());
+        let create = |request| async move { Ok((api.create_branch(&tenant, &request).await?, ())) };
+        Ok(self.fork_by(parent, landmark, create).await?.0)
+    }
+
+    /// Forks as `silt run` does, and commits on the fork without waiting for its confirmation.
+    pub async fn fork_early(mut self) {
+        while self.rest(EARLY_FORK_PAUSE_MS).await {
+            let parent = self.world.tenants[self.tenant].any_branch(&mut self.random);
+            let landmark =
+                parent.any_landmark(&mut self.random).filter(|_| self.random.random_ratio(1, 4));
+            let (world, tenant) = (self.world.clone(), self.tenant().name.clone());
+            let api = world.api.clone();
+            let create = |request| async move {
+                cue::EARLY_FORK.notify_waiters();
+                api.begin_fork(&tenant, &CreateBranch { start: true, ..request }).await
+            };
+            let Ok((fork, confirmation)) = self.fork_by(&parent, landmark, create).await else {
+                continue;
+            };
+            let _ = tokio::join!(self.visit(&fork), world.attempt("confirm a fork", confirmation));
+            self.share(fork).await;
+        }
+    }
+
+    async fn fork_by<T, Made: Future<Output = Result<(silt_api::Branch, T)>>>(
+        &mut self,
+        parent: &Branch,
+        landmark: Option<Landmark>,
+        create: impl FnOnce(CreateBranch) -> Made,
+    ) -> Result<(Arc<Branch>, T)> {
         let at = landmark.map(|landmark| landmark.any_moment(&mut self.random));
         let (world, id, start) = (&self.world, self.world.next_branch_id(), now());
         let request = CreateBranch {
@@ -66,12 +99,11 @@ impl Client {
             ttl_seconds: Some(TIME_TO_LIVE_SECONDS),
             ..CreateBranch::fork(fork_name(id), &parent.name)
         };
-        let create = world.api.create_branch(&self.tenant().name, &request);
-        let made = world.attempt_at("fork", landmark, create).await?;
+        let (made, more) = world.attempt_at("fork", landmark, create(request)).await?;
         let position = |(landmark, at)| world.position_of(start, landmark, at, made.forked_at);
         let (asked, forked_at) = (landmark.zip(at).map(position), Some(made.forked_at));
         world.record(start, Operation::Fork { branch: id, parent: parent.id, asked, forked_at });
-        Ok(Branch::new(id, made.name, made.url.unwrap_or_default()))
+        Ok((Branch::new(id, made.name, made.url.unwrap_or_default()), more))
     }
 
     pub async fn delete(&mut self, branch: &Branch) {

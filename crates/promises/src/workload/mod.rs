@@ -115,6 +115,7 @@ impl Workload {
         workload.spawn(SMALLEST_TENANT, Client::take_naps);
         workload.spawn(SMALLEST_TENANT, Client::commit_asynchronously);
         workload.spawn(SMALLEST_TENANT, Client::stop_among_waiters);
+        (0..TENANTS.len()).for_each(|tenant| workload.spawn(tenant, Client::fork_early));
         Ok(workload)
     }
 
