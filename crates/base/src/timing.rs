@@ -15,7 +15,7 @@ use crate::waits::{self, On, Wait};
 pub struct Timing {
     /// From when the host was told to start it until Postgres accepted connections.
     pub start_micros: u64,
-    /// The part of the start that wins the election and reads Postgres's counters.
+    /// The part of the start that wins the election, reads Postgres's counters and gives it those.
     pub opening: Waited,
     /// Postgres's reads that waited for a page server, those during its start included.
     pub misses: Waited,

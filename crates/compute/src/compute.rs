@@ -1,5 +1,6 @@
 //! The life of one compute: its background work and its end.
 
+mod origin;
 mod start;
 
 use std::os::unix::fs::MetadataExt;
@@ -24,7 +25,7 @@ use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-pub use self::start::StartProgress;
+pub use self::start::{Start, StartProgress};
 use crate::legacy::{Repair, STOPS_OF_0_2};
 use crate::metrics::METRICS;
 use crate::options::Options;
@@ -100,7 +101,7 @@ impl Compute {
             termination.spawn(compute.clone().repair());
         }
         termination.spawn(compute.clone().close_when_idle());
-        if let Role::ReadOnlyFallback { log, .. } = &compute.wal.role {
+        if let Role::ReadOnlyFallback { log, .. } = compute.wal.role() {
             tracing::warn!(compute = compute.label, "read-only while acceptors' disks are full");
             let (log, closing) = (log.clone(), compute.sessions.closing.clone());
             termination.spawn(async move {
@@ -237,7 +238,7 @@ impl Compute {
     pub async fn check_storage(&self) -> Result<()> {
         let page_servers = self.storage.client.with_deadline(STORAGE_CHECK_PATIENCE);
         let pages = page_servers.ingest(self.storage.floor(), STORAGE_CHECK_PATIENCE);
-        let both = async { tokio::try_join!(self.wal.role.confirm(), pages).map(drop) };
+        let both = async { tokio::try_join!(self.wal.role().confirm(), pages).map(drop) };
         timeout(STORAGE_CHECK_PATIENCE, both).await.map_err(Error::unavailable)?
     }
 
@@ -314,7 +315,7 @@ impl Compute {
 
     async fn close_when_idle(self: Arc<Self>) {
         let has_failed = self.repaired.wait().await.is_err();
-        let limit = match self.wal.role {
+        let limit = match self.wal.role() {
             _ if has_failed => self.options.idle_timeout.min(REPAIR_RETRY_PAUSE),
             Role::Writer(_) | Role::ReadOnlyFallback { .. } => self.options.idle_timeout,
             Role::Reader => self.options.read_only_idle_timeout,

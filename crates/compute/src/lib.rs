@@ -26,6 +26,7 @@
 //! | `scratch_disk` | shares the disk among the computes' scratch files |
 //! | `disk_work` | keeps calls that a stalled disk would block off the runtime's threads |
 //! | `memory` | tells how much of the machine's memory is free |
+//! | `standing` | says whether the catalog has a compute's lease, and has confirmed its branch |
 //! | `termination` | ends all parts of a compute together |
 
 mod compute;
@@ -43,6 +44,7 @@ mod remnants;
 mod requests;
 mod scratch_disk;
 mod session;
+mod standing;
 mod stop;
 mod storage;
 mod termination;

@@ -6,6 +6,8 @@ use silt_base::metrics::{Counter, Histogram, latency_histogram, register};
 
 pub struct Metrics {
     pub start_seconds: Histogram,
+    pub early_starts: Counter,
+    pub early_starts_abandoned: Counter,
     pub discarded: Counter,
     pub quorum_losses: Counter,
     pub port_rounds: Counter,
@@ -30,6 +32,11 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
     let latency = |name, help| register(name, help, latency_histogram());
     Metrics {
         start_seconds: latency("compute_start_seconds", "From a start to accepting connections"),
+        early_starts: counter("compute_early_starts", "Starts begun beside their fork's commit"),
+        early_starts_abandoned: counter(
+            "compute_early_starts_abandoned",
+            "Those that got no lease",
+        ),
         discarded: counter("computes_discarded", "Computes thrown away after a failure"),
         quorum_losses: counter("compute_quorum_losses", "Computes that lost their majority"),
         port_rounds: counter("compute_port_rounds", "Rounds for replies that term ports confirmed"),

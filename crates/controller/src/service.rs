@@ -188,6 +188,18 @@ impl Service for Controller {
         self.branches.note_unlogged_change(crate::rows::TimelineRef { tenant, id }).await
     }
 
+    async fn confirm_writer(
+        &self,
+        caller: &Principal,
+        tenant: TenantId,
+        id: TimelineId,
+        compute: ComputeId,
+    ) -> Result<()> {
+        caller.require(&[Role::Compute])?;
+        self.bootstrap.rollback_guard.check_restore_vouched_for().await?;
+        self.waker.confirm_writer(TimelineRef { tenant, id }, compute).await
+    }
+
     async fn report_computes(
         &self,
         caller: &Principal,

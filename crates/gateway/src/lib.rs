@@ -10,6 +10,7 @@ mod cancel;
 mod client;
 mod drain;
 mod forwarders;
+mod offers;
 mod routing;
 mod session;
 
@@ -23,7 +24,7 @@ use silt_base::{FairShare, Result};
 use silt_login::{messages, scram, tls};
 use silt_wire::security::{HandshakeQueue, PublicTls, PublicTlsOptions};
 use silt_wire::transport::lanes::{LaneOptions, Lanes};
-use silt_wire::{Node, accept_patiently};
+use silt_wire::{Incoming, Node, accept_patiently, protocol};
 use tokio_util::task::TaskTracker;
 
 use cancel::{CancelKeys, KeySearch};
@@ -143,9 +144,17 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
         gateway.runs.until_clients_leave().await;
         node.stopping().cancel();
     };
-    // Other nodes ask nothing of a gateway.
+    let offers = gateway.router.offers.clone();
+    let answer = move |incoming: Incoming| {
+        let offers = offers.clone();
+        async move {
+            if incoming.protocol == protocol::gateway::PROTOCOL {
+                protocol::gateway::serve(incoming, offers).await;
+            }
+        }
+    };
     let stopped = tokio::select! {
-        stopped = node.serve(|_| async {}) => stopped,
+        stopped = node.serve(answer) => stopped,
         () = serve_and_drain => Ok(()),
     };
     gateway.relays.close();

@@ -1,6 +1,6 @@
 //! Finds a login's password and its compute.
 //!
-//! A controller is asked every time. What it said last is used only if none answers promptly, so
+//! A controller is asked every time, unless it has just [offered](crate::offers) the answer. What it said last is used only if none answers promptly, so
 //! that clients reach a running compute while the control plane is down, hung or slow. That is safe
 //! because a new password ends the branch's computes, and because the compute's host has the last
 //! word: it attaches no session to a writer whose term a majority does not confirm. For what that
@@ -19,6 +19,7 @@ use silt_wire::protocol::control::{Login, Lookup, Password, Placement};
 use silt_wire::{ComputeMode, Node};
 use tokio::time::{sleep, timeout};
 
+use crate::offers::Offers;
 use crate::scram::{Salt, SaltedPassword};
 
 const LOGINS_REMEMBERED_MAX: usize = 50_000;
@@ -71,6 +72,7 @@ pub struct Router {
     remembered: Cache<Login, Remembered>,
     placements: Cache<Peers, Placement>,
     remember_for: Duration,
+    pub offers: Arc<Offers>,
 }
 
 /// What a client must prove to use a login.
@@ -88,6 +90,12 @@ pub struct Credential {
 }
 
 impl Credential {
+    fn new(login: &Login, lookup: Lookup, salted: SaltedPassword) -> Self {
+        let Lookup { password, placement, stops, is_app_ordinary } = lookup;
+        let (login, stops) = (login.clone(), stops.into());
+        Self { login, password, salted, placement, stops, is_app_ordinary, is_remembered: false }
+    }
+
     /// It was kept for a while since its look-up, so its password may have been replaced. A writer
     /// has then been fenced. Nothing fences a read-only compute, so a controller must name that anew.
     pub fn note_kept(&mut self) {
@@ -105,7 +113,14 @@ impl Router {
     pub fn new(node: Node, remember_for: Duration) -> Self {
         let remembered = Cache::new(LOGINS_REMEMBERED_MAX);
         let placements = Cache::new(LOGINS_REMEMBERED_MAX);
-        Self { node, salt: rand::random(), remembered, placements, remember_for }
+        Self {
+            node,
+            salt: rand::random(),
+            remembered,
+            placements,
+            remember_for,
+            offers: Arc::default(),
+        }
     }
 
     pub fn salt(&self) -> &Salt {
@@ -114,6 +129,11 @@ impl Router {
 
     /// `None` if there is no such branch. It may come from memory.
     pub async fn credential(&self, login: &Login) -> Result<Option<Credential>> {
+        if let Some(offer) = self.offers.find(login) {
+            let salted = offer.salted.get_or_try_init(|| self.salt_of(&offer.lookup.password));
+            let offered = Credential::new(login, offer.lookup.clone(), salted.await?.clone());
+            return Ok(Some(Credential { is_remembered: true, ..offered }));
+        }
         let Some(last) = self.recall(login) else { return self.confirmed_credential(login).await };
         let patience =
             if self.node.controllers().are_all_unfit() { Duration::ZERO } else { PROMPT };
@@ -121,15 +141,8 @@ impl Router {
             return Ok(credential);
         }
         let Remembered { password, salted, stops, is_app_ordinary, .. } = last;
-        Ok(Some(Credential {
-            login: login.clone(),
-            password,
-            salted,
-            placement: None,
-            stops: stops.into(),
-            is_app_ordinary,
-            is_remembered: true,
-        }))
+        let lookup = Lookup { password, placement: None, stops, is_app_ordinary };
+        Ok(Some(Credential { is_remembered: true, ..Credential::new(login, lookup, salted) }))
     }
 
     /// What a controller says now, which also renews or ends the memory of the login.
@@ -141,33 +154,25 @@ impl Router {
             Err(error) if error.may_be_local() => return Err(Error::unavailable(error)),
             Err(_) => None,
         };
+        self.offers.withdraw(login);
         let password = found.as_ref().map(|it| &it.password);
         let last = self.remembered.get(login).filter(|it| Some(&it.password) == password);
         match &last {
             Some(last) => *last.confirmed_at.lock() = Instant::now(),
             None => drop(self.remembered.remove(login)),
         }
-        let Some(Lookup { password, placement, stops, is_app_ordinary }) = found else {
-            return Ok(None);
-        };
+        let Some(lookup) = found else { return Ok(None) };
         let salted = match last {
             Some(last) => last.salted,
-            None => {
-                let (text, salt) = (password.0.clone(), self.salt);
-                let derived =
-                    tokio::task::spawn_blocking(move || SaltedPassword::derive(&text, &salt));
-                derived.await.map_err(Error::internal)?
-            }
+            None => self.salt_of(&lookup.password).await?,
         };
-        Ok(Some(Credential {
-            login: login.clone(),
-            password,
-            salted,
-            placement,
-            stops: stops.into(),
-            is_app_ordinary,
-            is_remembered: false,
-        }))
+        Ok(Some(Credential::new(login, lookup, salted)))
+    }
+
+    async fn salt_of(&self, password: &Password) -> Result<SaltedPassword> {
+        let (text, salt) = (password.0.clone(), self.salt);
+        let derived = tokio::task::spawn_blocking(move || SaltedPassword::derive(&text, &salt));
+        derived.await.map_err(Error::internal)
     }
 
     /// Runs beside a session. A pool that has not reconnected for hours must not find its login
@@ -199,7 +204,7 @@ impl Router {
             return self.wake(proven, request).await;
         };
         let mut rejoin = pin!(async {
-            if !proven.is_remembered {
+            if !proven.is_remembered || proven.placement.is_some() {
                 sleep(PROMPT).await;
             }
             self.open(placement, request).await.map(|session| (placement, session))

@@ -12,7 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::mailbox::Mailboxes;
 use crate::wal::{SavedWrites, SentWrites, WalRate};
-use crate::{HoldState, SessionSlot, TermTickets};
+use crate::{ForkGate, HoldState, SessionSlot, TermTickets};
 
 /// The most sessions that one compute has at once.
 pub const SESSIONS_MAX: usize = 4096;
@@ -30,6 +30,8 @@ pub struct Fields {
     /// From the host: nonzero if the compute can have no successor. Otherwise no data leaves for a
     /// client until a quorum has confirmed the term.
     pub answers_freely: AtomicU64,
+    /// From the host.
+    pub fork_gate: ForkGate,
     /// From the host: the 18 of Postgres 18.6.
     pub postgres_major: AtomicU32,
     /// From the host: nonzero once Postgres accepts connections.

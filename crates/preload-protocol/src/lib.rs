@@ -6,6 +6,7 @@
 
 mod control;
 pub mod descriptors;
+mod fork_gate;
 mod hold;
 pub mod mailbox;
 mod messages;
@@ -14,6 +15,7 @@ mod term;
 pub mod wal;
 
 pub use control::{ControlBlock, SESSIONS_MAX, monotonic_nanos};
+pub use fork_gate::ForkGate;
 pub use hold::{Hold, HoldState};
 pub use messages::*;
 pub use session_slot::{Cut, SessionSlot};

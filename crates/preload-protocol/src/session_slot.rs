@@ -68,6 +68,11 @@ impl SessionSlot {
         self.state.fetch_update(AcqRel, Acquire, begin).is_ok()
     }
 
+    /// For the backend: whether the host has had its last word.
+    pub fn is_cut_off(&self) -> bool {
+        self.state.load(Acquire) & CUT_OFF != 0
+    }
+
     /// For the backend, once all that it has sent is whole messages.
     pub fn end_message(&self) {
         self.state.fetch_and(!WITHIN_MESSAGE, AcqRel);

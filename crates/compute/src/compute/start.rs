@@ -1,117 +1,86 @@
 //! The start of a compute: its election, its first checkpoint and its Postgres.
+//!
+//! A timeline's first writer nearly always begins at the fork, so its Postgres starts beside the
+//! election. That Postgres gets as far as the flush of its first checkpoint, which nobody takes from it
+//! until the election has shown that the guess was right. Otherwise it is discarded.
 
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use silt_base::scheduling::Slice;
 use silt_base::timing::{WaitCounter, Waited};
-use silt_base::{Context, Error, Result, planted};
+use silt_base::{Error, Lsn, Result, planted};
 use silt_log_client::Writer;
 use silt_page_client::PageClient;
-use silt_postgres::directory::{Access, Boot, Snapshot};
-use silt_postgres::legacy::{stale_brin, unlogged_indexes};
+use silt_postgres::directory::{Access, Boot, PostmasterConfig, Snapshot};
 use silt_preload_protocol::ControlBlock;
+use silt_wire::Dialer;
 use silt_wire::protocol::compute::ComputeSpec;
-use silt_wire::{ComputeMode, Dialer};
 use tokio::sync::SetOnce;
 
+use super::origin::Origin;
 use super::{Compute, HostServices};
-use crate::postmaster::{Endpoints, Postmaster, Roles};
+use crate::postmaster::{Endpoints, MessageSocket, Roles, Spares};
 use crate::requests::Requests;
 use crate::session::Sessions;
-use crate::storage::{self, Storage};
+use crate::standing::{Stage, Standing};
+use crate::storage;
 use crate::termination::Termination;
 use crate::wal::{self, Passes, Role, Wal};
 
 /// What a start has done so far, which its host must know even if the start fails.
 #[derive(Default)]
 pub struct StartProgress {
-    /// Set before Postgres starts, if the compute writes.
+    /// Set before Postgres is ready, if the compute writes.
     pub elected: SetOnce<Writer>,
     /// Set before it logs a record after which only its own stop can save the unlogged rows again.
     pub has_taken_over_rows: AtomicBool,
 }
 
-/// The moment of its timeline at which a compute begins. It is also the first floor.
-struct Origin {
-    role: Role,
-    storage: Arc<Storage>,
-    snapshot: Snapshot,
-    boot: Boot,
-    has_stale_brin: bool,
-    has_opened_databases: bool,
+/// One compute that is to be started.
+#[derive(Clone, Copy)]
+pub struct Start<'a> {
+    pub spec: &'a ComputeSpec,
+    pub host: &'a HostServices,
+    /// Bears the compute's credentials.
+    pub dialer: &'a Dialer,
+    pub closing: &'a Termination,
+    pub standing: &'a Arc<Standing>,
 }
 
-impl Origin {
-    async fn claim(spec: &ComputeSpec, host: &HostServices, dialer: &Dialer) -> Result<Self> {
-        let client = page_client(spec, host, dialer);
-        let open = async |lsn| {
-            let storage = Storage::new(&host.page_caches, client.clone(), lsn, spec);
-            let is_repaired = async {
-                let is_sound = !spec.is_from_0_1 || planted::is_on("brin-is-trusted");
-                Ok(is_sound || stale_brin::is_repaired(&storage, lsn).await?)
-            };
-            let directories_max = host.options.loaded_databases_max as usize;
-            let snapshot = Snapshot::read_up_to(&storage, lsn, directories_max);
-            let state = tokio::try_join!(snapshot, is_repaired);
-            Ok::<_, Error>((state.context("read its state")?, storage))
-        };
-        // A first writer nearly always begins at the fork, but only the election can say so.
-        let fork = spec.lineage.timeline.start;
-        let early =
-            async { Ok(OptionFuture::from(spec.is_first_writer.then(|| open(fork))).await) };
-        let election = Role::claim(spec, dialer, &host.options, &host.wal_lanes);
-        let ((role, lsn), early) = tokio::try_join!(election, early)?;
-        let ((mut snapshot, is_repaired), mut storage) = match early.filter(|_| lsn == fork) {
-            Some(opened) => opened?,
-            None => open(lsn).await?,
-        };
-        let access = if role.writer().is_some() { Access::Write } else { Access::Read };
-        snapshot.follow_origins();
-        if spec.mode == ComputeMode::Writer {
-            snapshot.end_writer(fork);
-        }
-        if access == Access::Write {
-            snapshot.log_unlogged_changes(spec.logs_unlogged_changes);
-        }
-        let boot = snapshot.boot(access, SystemTime::now());
-        storage.hides_brin_summaries = !is_repaired && role.writer().is_none();
-        let has_stale_brin = !is_repaired && role.writer().is_some();
-        let has_opened_databases = role.writer().is_some()
-            && unlogged_indexes::has_opened_databases(&storage, &snapshot).await?;
-        Ok(Self {
-            role,
-            storage: Arc::new(storage),
-            snapshot: snapshot.for_listings(),
-            boot,
-            has_stale_brin,
-            has_opened_databases,
-        })
+/// A Postgres that has been given its branch, and whose WAL nobody takes yet.
+struct Bound<'a> {
+    compute: Compute,
+    evictions: MessageSocket,
+    wal: UnixStream,
+    doorbell: OwnedFd,
+    _restock: Restock<'a>,
+}
+
+/// Replaces a spare when the start that took it has ended, however it did.
+struct Restock<'a>(&'a Arc<Spares>, PostmasterConfig);
+
+impl Drop for Restock<'_> {
+    fn drop(&mut self) {
+        self.0.restock(&self.1);
     }
 }
 
-impl Compute {
+impl<'a> Start<'a> {
     /// Replays and copies nothing: Postgres finds WAL that ends in a shutdown checkpoint.
-    /// `dialer` bears the compute's credentials. It gives up when `closing` ends, unless its
-    /// checkpoint has taken over unlogged data, which only its own stop can save again.
-    pub async fn start(
-        spec: &ComputeSpec,
-        host: &HostServices,
-        dialer: &Dialer,
-        closing: Termination,
-        progress: &StartProgress,
-    ) -> Result<Arc<Self>> {
-        let claim = Waited::during(Box::pin(Origin::claim(spec, host, dialer)));
-        let (origin, opening) = closing.interrupt(claim).await?;
-        let origin = origin?;
-        origin.role.writer().map(|writer| progress.elected.set(writer.clone()));
-        let spare = closing.interrupt(host.spares.take(&origin.boot.postmaster_config)).await??;
-        let launch = Self::launch(spec, host, origin, spare, closing.clone());
-        let compute = closing.interrupt(launch).await??;
+    /// It gives up when `closing` ends, unless its checkpoint has taken over unlogged data, which
+    /// only its own stop can save again.
+    pub async fn run(self, progress: &StartProgress) -> Result<Arc<Compute>> {
+        let opening = Waited::during(Box::pin(self.open(progress)));
+        let (opened, opening) = self.closing.interrupt(opening).await?;
+        let (role, bound) = opened?;
+        let compute = self.closing.interrupt(self.finish(role, bound)).await??;
         if compute.wal.writer().is_some() && compute.requests.snapshot.has_unlogged_data() {
             // Below cluster version 7, changes to that data need no WAL. So no client may come while
             // a crash could still lose the checkpoint, and bring the saved data back.
@@ -119,42 +88,61 @@ impl Compute {
             compute.wal.release()?;
             compute.wal.save().await?;
         }
-        Ok(Self { opening, ..compute }.begin_background_work())
+        Ok(Compute { opening, ..compute }.begin_background_work())
     }
 
-    async fn launch(
-        spec: &ComputeSpec,
-        host: &HostServices,
-        Origin { role, storage, snapshot, boot, has_stale_brin, has_opened_databases }: Origin,
-        (postmaster, endpoints): (Postmaster, Endpoints),
-        closing: Termination,
-    ) -> Result<Self> {
+    /// Finds the compute's role and its first LSN, and has a Postgres begin its start there.
+    async fn open(self, progress: &StartProgress) -> Result<(Role, Bound<'a>)> {
+        let Self { spec, host, dialer, standing, .. } = self;
+        let client = page_client(spec, host, dialer);
+        let guess = spec.is_first_writer.then_some((spec.lineage.timeline.start, Access::Write));
+        let ahead = OptionFuture::from(guess.map(|(lsn, access)| self.bind(&client, lsn, access)));
+        let election = async {
+            if !planted::is_on("planned-computes-are-elected") {
+                standing.until(Stage::Leased).await;
+            }
+            let (role, lsn) = Role::claim(spec, dialer, &host.options, &host.wal_lanes).await?;
+            role.writer().map(|writer| progress.elected.set(writer.clone()));
+            Ok::<_, Error>((role, lsn))
+        };
+        let ((role, lsn), ahead) = tokio::try_join!(election, async { Ok(ahead.await) })?;
+        let access = if role.writer().is_some() { Access::Write } else { Access::Read };
+        let bound = match ahead.filter(|_| guess == Some((lsn, access))) {
+            Some(bound) => bound,
+            None => self.bind(&client, lsn, access).await,
+        };
+        Ok((role, bound?))
+    }
+
+    async fn bind(self, client: &PageClient, lsn: Lsn, access: Access) -> Result<Bound<'a>> {
+        let Self { spec, host, closing, standing, .. } = self;
+        let origin = Box::pin(Origin::read(self, client, lsn, access)).await?;
+        let Origin { storage, snapshot, boot, has_stale_brin, has_opened_databases } = origin;
+        let (postmaster, endpoints) = host.spares.take(&boot.postmaster_config).await?;
+        let _restock = Restock(&host.spares, boot.postmaster_config.clone());
         let (postmaster, tenant) = (Arc::new(postmaster), spec.lineage.tenant);
-        let termination = &postmaster.termination;
+        let (termination, control) = (&postmaster.termination, &postmaster.control);
+        keep_gate(control.clone(), standing, termination);
         let (grants, lineage) = (host.grants.clone(), spec.lineage.clone());
-        let (passes, control) = (Passes { grants, compute: spec.id, lineage }, &postmaster.control);
-        let wal = Arc::new(Wal::new(&boot, role, passes, control.clone(), termination.clone()));
-        watch_unlogged(&postmaster.control, &snapshot, &boot);
+        let passes = Passes { grants, compute: spec.id, lineage };
+        let wal = Arc::new(Wal::new(&boot, passes, control.clone(), termination.clone()));
+        watch_unlogged(control, &snapshot, &boot);
         // The last writer's host may have died before it could tell a controller.
         let is_own_wal = snapshot.position() > spec.lineage.timeline.start;
         if is_own_wal && snapshot.has_unsaved_unlogged_change() {
             wal.unlogged_change.set(()).ok();
-        }
-        // After its first record, a start that fails is a crash, which voids saved unlogged data.
-        if !snapshot.has_unlogged_data() {
-            wal.release()?;
         }
         let needs_repair =
             has_stale_brin || has_opened_databases || snapshot.doubted_epoch().is_some();
         let requests = Arc::new(Requests::new(
             storage.clone(),
             wal.clone(),
-            postmaster.control.clone(),
+            control.clone(),
             snapshot,
             host.options.read_timeout,
             termination.clone(),
         ));
-        let mut compute = Self {
+        let compute = Compute {
             label: spec.label.clone(),
             lineage: spec.lineage.clone(),
             is_fork: spec.is_fork,
@@ -166,7 +154,8 @@ impl Compute {
             options: host.options.clone(),
             allotment: Mutex::new(host.scratch_disk.allot(tenant, closing.clone())),
             sessions: Arc::new(Sessions::new(
-                closing,
+                closing.clone(),
+                standing.clone(),
                 postmaster.clone(),
                 requests.clone(),
                 spec.is_app_ordinary,
@@ -183,45 +172,59 @@ impl Compute {
             postmaster,
             requests,
         };
-        let may_have_run = compute.wal.writer().is_some() && !spec.is_first_writer;
-        let (timeline, start) = (spec.lineage.timeline.id, compute.storage.started_at);
-        let earlier = may_have_run.then(|| host.statistics.clone().fetch(timeline, start));
+        let may_have_run = access == Access::Write && !spec.is_first_writer;
+        let earlier =
+            may_have_run.then(|| host.statistics.clone().fetch(spec.lineage.timeline.id, lsn));
         let statistics = OptionFuture::from(earlier).await.flatten();
-        let postmaster_config = boot.postmaster_config.clone();
         compute.postmaster.identify(spec.lineage.tenant);
         compute.postmaster.share_processors(spec.lineage.tenant, spec.is_fork);
         compute.postmaster.bind(boot, statistics).await?;
-        compute.set_protected(spec.is_protected);
         compute.share_disk();
-        compute.serve(endpoints, host)?;
-        compute.postmaster.ready().await?;
-        compute.requests.note_start();
-        host.spares.restock(&postmaster_config);
-        compute.ready_at = Instant::now();
-        Ok(compute)
+        let Endpoints { channels, evictions, wal, doorbell } = endpoints;
+        compute.termination().spawn(compute.requests.clone().open_channels(channels));
+        Ok(Bound { compute, evictions, wal, doorbell, _restock })
     }
 
-    /// Answers the library, which lets Postgres go on with its start.
-    fn serve(&self, endpoints: Endpoints, host: &HostServices) -> Result<()> {
-        let Endpoints { channels, evictions, wal: wal_socket, doorbell } = endpoints;
-        let (storage, wal, termination) = (&self.storage, &self.wal, self.termination());
-        termination.spawn(self.requests.clone().open_channels(channels));
-        termination.spawn(wal.clone().confirm_for_sessions(doorbell, host.round_lanes.clone()));
-        let scratch = self.postmaster.scratch.clone();
+    /// Takes Postgres's WAL, which lets it finish its start.
+    async fn finish(self, role: Role, bound: Bound<'_>) -> Result<Compute> {
+        let Bound { mut compute, evictions, wal: wal_socket, doorbell, _restock } = bound;
+        let (storage, wal, termination) = (&compute.storage, &compute.wal, compute.termination());
+        wal.take_role(role);
+        // After its first record, a start that fails is a crash, which voids saved unlogged data.
+        if !compute.requests.snapshot.has_unlogged_data() {
+            wal.release()?;
+        }
+        compute.set_protected(self.spec.is_protected);
+        termination
+            .spawn(wal.clone().confirm_for_sessions(doorbell, self.host.round_lanes.clone()));
+        let scratch = compute.postmaster.scratch.clone();
         termination.spawn(storage::judge_evictions(
             storage.clone(),
             wal.clone(),
             scratch,
             evictions,
         ));
-        let slice = if self.is_fork { Slice::Long } else { Slice::Short };
-        wal::receive(
-            wal.clone(),
-            wal_socket,
-            host.large_records.turns_for(self.lineage.tenant, self.is_fork),
-            slice,
-        )
+        let slice = if compute.is_fork { Slice::Long } else { Slice::Short };
+        let turns = self.host.large_records.turns_for(compute.lineage.tenant, compute.is_fork);
+        wal::receive(wal.clone(), wal_socket, turns, slice)?;
+        compute.postmaster.ready().await?;
+        compute.requests.note_start();
+        compute.ready_at = Instant::now();
+        Ok(compute)
     }
+}
+
+/// Has the library send nothing to any session until the compute's branch is confirmed.
+fn keep_gate(control: Arc<ControlBlock>, standing: &Standing, termination: &Termination) {
+    if standing.has_reached(Stage::Confirmed) || planted::is_on("unconfirmed-forks-answer") {
+        return;
+    }
+    control.fork_gate.close();
+    let confirmed = standing.until(Stage::Confirmed);
+    termination.spawn(async move {
+        confirmed.await;
+        control.fork_gate.open();
+    });
 }
 
 /// Has the library log the first change to an unlogged relation.

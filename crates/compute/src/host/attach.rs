@@ -1,7 +1,6 @@
 //! A gateway's connection to one backend. `silt_wire::protocol::compute::SESSION` describes it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use silt_base::{ComputeId, Error, NodeName, Result};
@@ -24,6 +23,7 @@ use super::roster::Entry;
 use crate::compute::Compute;
 use crate::postmaster::name_superuser;
 use crate::session::{Client, Session, over};
+use crate::standing::not_confirmed;
 
 /// Less than a gateway waits for a host.
 const REPAIR_PATIENCE: Duration = Duration::from_secs(8);
@@ -90,9 +90,9 @@ pub async fn attach(
 /// A session begins only after a quorum, asked after its request came, has confirmed the compute's
 /// term. If Postgres is still starting, the quorum is asked meanwhile.
 async fn admit(entry: &Entry, request: &SessionRequest) -> Result<Session> {
-    if !entry.admits_clients.load(Relaxed) {
+    if !entry.standing.takes_sessions() {
         // The gateway then asks for a wake, which finishes the announcement.
-        return Err(Error::not_found("its branch is not confirmed yet"));
+        return Err(not_confirmed());
     }
     let mut is_confirmed = false;
     let confirm_early = async {
@@ -132,7 +132,7 @@ async fn admit(entry: &Entry, request: &SessionRequest) -> Result<Session> {
         biased;
         checked = checks => checked.map(|()| session),
         reason = compute.sessions.closing.ended() => Err(over(reason)),
-        outage = compute.wal.role.outage(compute.options.connect_patience) => Err(outage),
+        outage = compute.wal.role().outage(compute.options.connect_patience) => Err(outage),
     }
 }
 

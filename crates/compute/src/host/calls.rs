@@ -1,7 +1,6 @@
 //! Answers the calls of controllers and gateways.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use silt_base::{ComputeId, Error, Result, TenantId, TimelineId};
 use silt_wire::protocol::compute::{
@@ -11,9 +10,11 @@ use silt_wire::term_port::Pass;
 use silt_wire::{ComputeMode, Principal, Role};
 
 use super::roster::Entry;
-use super::{Host, forwarding};
+use super::{Host, early, forwarding};
 use crate::disk_work::on_disk;
+use crate::metrics::METRICS;
 use crate::session;
+use crate::standing::Stage;
 
 /// The host as its callers see it.
 pub(super) struct Calls(pub(super) Arc<Host>);
@@ -23,7 +24,11 @@ impl compute::Service for Calls {
         caller.require(&[Role::Controller])?;
         let writes = (spec.mode == ComputeMode::Writer).then_some(spec.lineage.timeline.id);
         let (entry, is_new) = self.0.roster.lock().enrol(spec.id, writes)?;
-        entry.admits_clients.fetch_or(!spec.awaits_announcement, Relaxed);
+        entry.standing.raise(if spec.awaits_announcement {
+            Stage::Leased
+        } else {
+            Stage::Confirmed
+        });
         if is_new {
             tokio::spawn(self.0.clone().tend(spec, entry.clone()));
         }
@@ -34,6 +39,22 @@ impl compute::Service for Calls {
         }
         compute.termination().check().and(entry.closing.check()).map_err(session::over)?;
         Ok(compute.info())
+    }
+
+    async fn start_early(&self, caller: &Principal, spec: ComputeSpec) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        if spec.mode != ComputeMode::Writer || !spec.is_first_writer {
+            return Err(Error::invalid("only a timeline's first writer is started early"));
+        }
+        let (entry, is_new) =
+            self.0.roster.lock().enrol(spec.id, Some(spec.lineage.timeline.id))?;
+        entry.standing.note_early_start();
+        METRICS.early_starts.inc();
+        if is_new {
+            tokio::spawn(self.0.clone().tend(spec.clone(), entry.clone()));
+        }
+        tokio::spawn(early::follow_up(self.0.node.clone(), spec, entry));
+        Ok(())
     }
 
     async fn stop(&self, caller: &Principal, id: ComputeId, kill: bool) -> Result<()> {
@@ -176,7 +197,7 @@ impl compute::Service for Calls {
 
     async fn admit_clients(&self, caller: &Principal, id: ComputeId) -> Result<ComputeInfo> {
         caller.require(&[Role::Controller])?;
-        self.0.roster.lock().find(id)?.admits_clients.store(true, Relaxed);
+        self.0.roster.lock().find(id)?.standing.raise(Stage::Confirmed);
         self.inspect(caller, id).await
     }
 

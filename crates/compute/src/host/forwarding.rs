@@ -32,7 +32,7 @@ pub async fn confirm(entry: &Entry, name: &SessionName, takes_holds: bool) -> Re
     tokio::select! {
         biased;
         confirmed = round => confirmed.map(|()| compute.wal.pass()),
-        outage = compute.wal.role.outage(compute.options.connect_patience) => {
+        outage = compute.wal.role().outage(compute.options.connect_patience) => {
             Err(Error::unavailable(outage))
         }
     }

@@ -7,6 +7,7 @@ mod cancel_keys;
 mod credentials;
 mod displacement;
 mod drain;
+mod early;
 mod forwarding;
 mod line;
 mod load;
@@ -38,12 +39,13 @@ use self::calls::Calls;
 use self::cancel_keys::CancelKeys;
 use self::roster::{Entry, Roster};
 use self::server_logs::ServerLogs;
-use crate::compute::{Compute, HostServices};
+use crate::compute::{Compute, HostServices, Start};
 use crate::memory::Memory;
 use crate::metrics::METRICS;
 use crate::options::Options;
 use crate::postmaster::{Launcher, Spares, Statistics};
 use crate::scratch_disk::{Bounds, Disk};
+use crate::standing::Stage;
 
 const STATISTICS_DIRECTORY: &str = "statistics";
 const CACHE_DIRECTORY: &str = "page-cache";
@@ -177,17 +179,10 @@ impl Host {
             let running = || self.roster.lock().running();
             let admit = self.admission.admit(spec.lineage.tenant, spec.may_decline, running);
             let place = entry.closing.interrupt(admit).await??;
-            Ok((
-                place,
-                Compute::start(
-                    &spec,
-                    &self.services,
-                    &dialer,
-                    entry.closing.clone(),
-                    &entry.progress,
-                )
-                .await?,
-            ))
+            let Entry { closing, standing, progress, .. } = &*entry;
+            let start =
+                Start { spec: &spec, host: &self.services, dialer: &dialer, closing, standing };
+            Ok((place, start.run(progress).await?))
         };
         // A compute that has started is kept alive by its own chores, until it is ended.
         let started = tokio::select! {
@@ -213,7 +208,12 @@ impl Host {
                 live(&compute, &entry, &self.services).await
             }
             Err(error) => {
-                tracing::warn!(compute = spec.label, %error, "cannot start");
+                if entry.standing.has_reached(Stage::Leased) {
+                    tracing::warn!(compute = spec.label, %error, "cannot start");
+                } else {
+                    METRICS.early_starts_abandoned.inc();
+                    tracing::info!(compute = spec.label, %error, "abandoned an early start");
+                }
                 let has_lost = entry.progress.has_taken_over_rows.load(SeqCst);
                 let loss = has_lost.then(|| compute::unlogged_data_lost(&error));
                 entry.kept.set(loss.map_or(Ok(()), Err)).ok();

@@ -12,9 +12,11 @@ use tokio::time::{sleep, timeout};
 
 use super::Host;
 use super::admission::IDLE_ENOUGH_TO_YIELD;
+use super::roster::Entry;
 use crate::compute::Compute;
 use crate::metrics::METRICS;
 use crate::processors;
+use crate::standing::Stage;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// Endings that come closer together than this share a report.
@@ -61,7 +63,13 @@ impl Host {
     async fn report(&self) -> Result<()> {
         let (entries, ended): (Vec<_>, Vec<_>) = {
             let roster = self.roster.lock();
-            (roster.entries.clone().into_iter().collect(), roster.unreported.clone().into())
+            // The answer would have one stopped whose lease is still being committed.
+            let is_leased =
+                |(_, entry): &(_, Arc<Entry>)| entry.standing.has_reached(Stage::Leased);
+            (
+                roster.entries.clone().into_iter().filter(is_leased).collect(),
+                roster.unreported.clone().into(),
+            )
         };
         let has_lost = |id: &ComputeId| self.roster.lock().has_kept(*id) == Some(false);
         let lossy = ended.iter().copied().filter(has_lost).collect();

@@ -2,7 +2,6 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use silt_base::{ComputeId, Error, Result, TimelineId};
 use silt_wire::protocol::compute::host_is_stopping;
@@ -11,6 +10,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::compute::{Compute, StartProgress};
 use crate::session::over;
+use crate::standing::Standing;
 use crate::termination::Termination;
 
 /// An id must be remembered for longer than a call to start it can be under way.
@@ -21,8 +21,7 @@ const ENDINGS_REMEMBERED: usize = 8192;
 pub struct Entry {
     /// `None` if it is read-only.
     pub writes: Option<TimelineId>,
-    /// Set once a controller has said that no old catalog can undo its branch.
-    pub admits_clients: AtomicBool,
+    pub standing: Arc<Standing>,
     pub closing: Termination,
     /// Cancelled if the compute is to stop without saving what is unsaved.
     pub killed: CancellationToken,

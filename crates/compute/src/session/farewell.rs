@@ -6,10 +6,11 @@ use silt_base::{Error, ErrorKind};
 use silt_preload_protocol::SessionSlot;
 use silt_tls_records::{Keys, PLAINTEXT_BYTES_MAX, Position, Writer};
 
-/// Postgres's codes for `admin_shutdown`, `crash_shutdown`, `disk_full` and
+/// Postgres's codes for `admin_shutdown`, `crash_shutdown`, `cannot_connect_now`, `disk_full` and
 /// `transaction_resolution_unknown`. The last is in the class of broken connections.
 const STOPPED: &str = "57P01";
 const CRASHED: &str = "57P02";
+const NOT_YET: &str = "57P03";
 const DISK_FULL: &str = "53100";
 const OUTCOME_UNKNOWN: &str = "08007";
 
@@ -21,6 +22,10 @@ pub struct Farewell {
 impl Farewell {
     pub fn for_stop(why: &Error) -> Self {
         Self { code: STOPPED, message: format!("the compute is stopping: {why}") }
+    }
+
+    pub fn for_delay(why: &Error) -> Self {
+        Self { code: NOT_YET, message: format!("the compute cannot answer: {why}") }
     }
 
     pub fn for_failure(why: Error) -> Self {

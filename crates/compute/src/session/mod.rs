@@ -27,6 +27,7 @@ use self::farewell::Farewell;
 use self::forwarded::Forwarded;
 use crate::postmaster::{AdminSession, Backend, Postmaster};
 use crate::requests::{self, Requests};
+use crate::standing::Standing;
 use crate::termination::Termination;
 
 const THINKING_TIME: Duration = Duration::from_millis(250);
@@ -39,6 +40,7 @@ pub struct Sessions {
     /// Ends when the compute is to stop in good order.
     pub closing: Termination,
     pub forwarded: Forwarded,
+    standing: Arc<Standing>,
     postmaster: Arc<Postmaster>,
     requests: Arc<Requests>,
     is_app_ordinary: bool,
@@ -86,6 +88,7 @@ pub struct Session {
 impl Sessions {
     pub fn new(
         closing: Termination,
+        standing: Arc<Standing>,
         postmaster: Arc<Postmaster>,
         requests: Arc<Requests>,
         is_app_ordinary: bool,
@@ -98,7 +101,7 @@ impl Sessions {
         };
         let (forwarded, state) =
             (Forwarded::new(postmaster.control.clone()), watch::Sender::new(state));
-        Self { closing, forwarded, postmaster, requests, is_app_ordinary, state }
+        Self { closing, forwarded, standing, postmaster, requests, is_app_ordinary, state }
     }
 
     /// How long there has been no client.
@@ -217,7 +220,7 @@ impl Session {
         on_cancel_key: impl Fn(Vec<u8>),
         abandoned: impl Future<Output = ()>,
     ) {
-        let Sessions { closing, postmaster, requests, .. } = &*self.sessions;
+        let Sessions { closing, standing, postmaster, requests, .. } = &*self.sessions;
         let slot = &postmaster.control.sessions[self.slot];
         let Client { socket, tls, startup_packet, is_tenants, info } = client;
         let socket = Arc::new(socket);
@@ -255,6 +258,9 @@ impl Session {
             served = &mut serve => (served.flatten().err().map(Farewell::for_failure), true),
             reason = closing.ended(), if self.owner == Owner::Client => {
                 (Some(Farewell::for_stop(&reason)), false)
+            }
+            reason = standing.overdue(), if self.owner == Owner::Client => {
+                (Some(Farewell::for_delay(&reason)), false)
             }
             () = abandoned => (None, false),
         };

@@ -66,13 +66,14 @@ pub struct Inherited {
 }
 
 impl Inherited {
-    /// Begins to bring the host's caches up to `start`.
+    /// Begins to bring the host's caches up to `start`, once a lease keeps that LSN.
     pub fn open(
         caches: &Arc<PageCaches>,
         client: PageClient,
         start: Lsn,
         is_fork: bool,
         controller: BootId,
+        leased: impl Future<Output = ()> + Send + 'static,
     ) -> Arc<Self> {
         let inherited = Arc::new(Self {
             client,
@@ -88,6 +89,7 @@ impl Inherited {
         });
         let (this, caches) = (inherited.clone(), caches.clone());
         inherited.spawn(async move {
+            leased.await;
             for seconds in VIEW_RETRY_PAUSES {
                 match View::open(&caches, &this.client, start, is_fork, controller).await {
                     Ok(view) => return this.take_up(view).await,

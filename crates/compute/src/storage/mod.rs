@@ -56,11 +56,13 @@ pub struct Storage {
 }
 
 impl Storage {
+    /// It leaves the host's caches alone until the compute is `leased`.
     pub fn new(
         caches: &Arc<PageCaches>,
         client: PageClient,
         started_at: Lsn,
         spec: &ComputeSpec,
+        leased: impl Future<Output = ()> + Send + 'static,
     ) -> Self {
         let ComputeSpec { is_fork, controller_boot, .. } = *spec;
         Self {
@@ -71,6 +73,7 @@ impl Storage {
                 started_at,
                 is_fork,
                 controller_boot,
+                leased,
             ),
             evicted_scans: EvictedScans::default(),
             client,

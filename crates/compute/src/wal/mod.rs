@@ -10,9 +10,9 @@ mod role;
 mod throttle;
 mod unsaved;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::{Arc, OnceLock};
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
@@ -37,7 +37,8 @@ const HELD_BYTES_MAX: usize = 1 << 20;
 
 /// One compute's WAL.
 pub struct Wal {
-    pub role: Role,
+    /// Set before any WAL is taken from Postgres, and so before its first session.
+    role: OnceLock<Role>,
     pub throttle: Throttle,
     pub commits: WaitCounter,
     pub rounds: Arc<ReadIndexBatcher>,
@@ -58,7 +59,6 @@ pub struct Wal {
 impl Wal {
     pub fn new(
         boot: &Boot,
-        role: Role,
         passes: Passes,
         control: Arc<ControlBlock>,
         termination: Termination,
@@ -70,12 +70,8 @@ impl Wal {
         let validator = WalValidator::after_boot(boot);
         limits::announce(&control);
         limits::announce_room(&control, validator.prepared_bytes());
-        let is_exempt = matches!(role, Role::Reader)
-            || planted::is_on("answers-go-unconfirmed")
-            || would_hide_a_planted_bug();
-        control.answers_freely.store(is_exempt.into(), Release);
         Self {
-            role,
+            role: OnceLock::new(),
             passes,
             throttle: Throttle::new(control.clone()),
             commits: WaitCounter::default(),
@@ -90,9 +86,22 @@ impl Wal {
         }
     }
 
-    /// `None` for a read-only compute.
+    /// Until then, Postgres can only read back its first checkpoint.
+    pub fn take_role(&self, role: Role) {
+        let is_exempt = matches!(role, Role::Reader)
+            || planted::is_on("answers-go-unconfirmed")
+            || would_hide_a_planted_bug();
+        self.control.answers_freely.store(is_exempt.into(), Release);
+        assert!(self.role.set(role).is_ok(), "a compute has one role");
+    }
+
+    pub fn role(&self) -> &Role {
+        self.role.get().expect("a compute takes its role before it is used")
+    }
+
+    /// `None` for a read-only compute, and for one that has no role yet.
     pub fn writer(&self) -> Option<&Writer> {
-        self.role.writer()
+        self.role.get()?.writer()
     }
 
     /// The end of the last whole record that Postgres has written.
@@ -161,7 +170,7 @@ impl Wal {
         let confirm = async {
             match self.announce_asynchronous_commit() {
                 Some(writer) => writer.confirm().await.map(drop),
-                None => self.role.confirm().await,
+                None => self.role().confirm().await,
             }
         };
         self.end_on_failure(self.termination.guard(confirm).await?)

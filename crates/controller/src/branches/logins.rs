@@ -6,7 +6,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use silt_api::FIRST_BRANCH;
 use silt_base::{Error, NodeName, Result};
 use silt_wire::protocol::control::{Login, Password};
-use silt_wire::{ComputeMode, Node};
+use silt_wire::{ComputeMode, Node, Role};
 
 use crate::cluster::{Nodes, hosts};
 use crate::rows::{Branch, Sanitized, Tenant};
@@ -22,6 +22,8 @@ const ATTEMPTS: usize = 6;
 /// Channel binding ties the login to the certificate that the client sees, so only a server that
 /// knows the password passes. Unlike `verify-full` it needs no file, so the URL works anywhere.
 const TLS_SETTINGS: &str = "sslmode=require&channel_binding=require";
+/// With more behind one address, some of a new fork's first logins wait for a look-up.
+const BALANCED_GATEWAYS_MAX: usize = 8;
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-').remove(b'.');
 
 /// Which rights a compute gives the roles that log in to it.
@@ -105,6 +107,18 @@ impl Logins {
         let settings = Vec::from_iter(tls.into_iter().chain(failover)).join("&");
         let url = format!("postgresql://{login}:{password}@{gateways}/{database}?{settings}");
         Ok(url.trim_end_matches('?').to_owned())
+    }
+
+    /// Those that a client of [`Self::url_beside`] may reach first, for a fork. Behind an operator's
+    /// address that can be any.
+    pub fn first_gateways(&self, fork: &Branch, host: NodeName) -> Vec<NodeName> {
+        let roster = self.nodes.roster();
+        let gateways = match self.gateway_address {
+            Some(_) => roster.of(Role::Gateway).filter(|it| it.takes_work()).collect(),
+            None => hosts::gateways(&roster, fork.tenant.0, Some(host)),
+        };
+        let count = if self.gateway_address.is_some() { BALANCED_GATEWAYS_MAX } else { 1 };
+        gateways.into_iter().take(count).map(|it| it.row.name).collect()
     }
 
     /// A list as libpq takes it. Unless told another host, a fork's first gateway is beside the one

@@ -105,12 +105,13 @@ impl Shards {
 
     pub async fn routes(&self, tenant: TenantId) -> Result<Routes> {
         let owners = self.owners(tenant).await?;
+        Ok(routes_to(&self.nodes.roster(), &owners))
+    }
+
+    /// What [`Self::routes`] would give for these owners. `None` if it might replace one first.
+    pub fn routes_unless_moving(&self, owners: &Owners) -> Option<Routes> {
         let roster = self.nodes.roster();
-        Ok(owners
-            .shards
-            .iter()
-            .map(|owner| placement::route(&roster, tenant, owner.node))
-            .collect())
+        owners.shards.iter().all(|it| !roster.is_down(it.node)).then(|| routes_to(&roster, owners))
     }
 
     /// Hands `node` a generation that nobody has had, if the shard is its own.
@@ -293,6 +294,10 @@ impl Shards {
         let owner = owner_of(&mut self.owners(tenant).await?, shard)?.node;
         Ok(placement::route(&self.nodes.roster(), tenant, owner))
     }
+}
+
+fn routes_to(roster: &Roster, Owners { tenant, shards }: &Owners) -> Routes {
+    shards.iter().map(|owner| placement::route(roster, *tenant, owner.node)).collect()
 }
 
 /// Replaces a tenant's owners, and keeps the index by page server in step.

@@ -41,6 +41,13 @@ impl Ancestry {
         self.0.push(parent);
     }
 
+    /// That of `fork`, if its parent is among these.
+    pub fn of_fork(mut self, fork: &Timeline) -> Option<Self> {
+        let parent = self.0.iter().position(|it| Some(it.id) == fork.parent)?;
+        self.0.splice(..parent, [fork.clone()]);
+        Some(self)
+    }
+
     /// Whether `position` lies before the fork from an ancestor whose history was dropped. Older
     /// ancestors and siblings may keep the position, but not for this timeline.
     pub fn is_cut_off(&self, position: Lsn) -> bool {

@@ -197,8 +197,8 @@ async fn a_login_to_a_started_fork_outlasts_an_announcement_that_met_an_outage()
     fixture.put(&fork).await;
 
     store.loses_a_put.store(true, Ordering::SeqCst);
-    assert!(poll!(pin!(waker.announcements.finish(&fork, "fork"))).is_pending());
-    waker.announcements.finish(&fork, "fork").await.unwrap();
+    assert!(poll!(pin!(waker.announcements.finish(&fork, Some("fork")))).is_pending());
+    waker.announcements.finish(&fork, Some("fork")).await.unwrap();
     assert_eq!(history.search.first_members(fork.reference()).await.unwrap(), fork.membership);
     let stored = async || fixture.controller.rows.get(&fork.key()).await.unwrap().unwrap();
     until("it is recorded", async || stored().await.announcement == Some(Announcement::Made)).await;

@@ -4,6 +4,7 @@
 //! confirmed before it answers, and tells the host where its messages end.
 
 mod commits;
+mod gate;
 mod holds;
 mod messages;
 mod pipeline;
@@ -370,6 +371,7 @@ impl Sessions {
         session: &mut Session,
         send: impl Fn(&[u8]) -> Result<usize>,
     ) -> Result<()> {
+        gate::pass(self.control, session.slot, link)?;
         // This comes before a message is begun, so that the host can still say why it fails.
         let asked_at = (session.pipeline.wait == Wait::NewRound).then(monotonic_nanos);
         self.confirm_term(link, session.pipeline.wait)?;

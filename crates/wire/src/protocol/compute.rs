@@ -61,7 +61,7 @@ pub struct ComputeSpec {
     pub may_decline: bool,
     /// A hint that the timeline has no WAL yet, so its first pages can be read during the election.
     pub is_first_writer: bool,
-    /// An old catalog could still undo its branch, so it takes no session before `admit_clients`.
+    /// An old catalog could still undo its branch, so it answers no session before `admit_clients`.
     pub awaits_announcement: bool,
     /// Silt 0.1 made the tenant, and may have left BRIN indexes that miss rows.
     pub is_from_0_1: bool,
@@ -173,6 +173,10 @@ crate::service! {
 
     /// Returns once Postgres accepts connections. Asking again with the same id starts no other.
     fn start(spec: ComputeSpec) -> ComputeInfo;
+
+    /// Begins the start of a new fork's writer whose lease is still being committed, and returns at
+    /// once. It is elected only after `start`. Without that, `cancel_start` or a timeout ends it.
+    fn start_early(spec: ComputeSpec) -> ();
 
     /// Returns once the compute can neither answer a client nor write WAL, which may be so already.
     /// Unless `kill` is set, it then fails with `Conflict` if the stop has lost unlogged data.

@@ -316,6 +316,10 @@ crate::service! {
         lossy: Option<Vec<ComputeId>>,
     ) -> Vec<ComputeAdvice>;
 
+    /// From a compute host: succeeds once `compute` is the timeline's writer, and no old copy of the
+    /// catalog can undo that timeline.
+    fn confirm_writer(tenant: TenantId, timeline: TimelineId, compute: ComputeId) -> ();
+
     /// From a compute host: a compute's credentials, issued anew. Fails with `NotFound` if its
     /// timeline was deleted.
     fn renew_credentials(old: Token) -> Token;

@@ -2,6 +2,7 @@
 
 pub mod compute;
 pub mod control;
+pub mod gateway;
 pub mod log;
 pub mod pages;
 

@@ -3,7 +3,7 @@
 //!
 //! A fork that is started as it is made has its members in the transaction that makes it. So no
 //! copy of the catalog can give it others, and its writer may be elected at once. Only clients must
-//! wait: its host admits none until a controller says that the [`Announcement`] is made.
+//! wait: its host answers none until a controller says that the [`Announcement`] is made.
 //! Any other first writer starts only afterwards.
 
 use std::collections::HashMap;
@@ -47,8 +47,8 @@ impl Announcements {
     }
 
     /// Returns once the announcement is not due. Whoever began it may have died, or met an outage
-    /// that is over by now.
-    pub async fn finish(self: &Arc<Self>, timeline: &Timeline, branch: &str) -> Result<()> {
+    /// that is over by now. The name of the `branch` spares a search for it.
+    pub async fn finish(self: &Arc<Self>, timeline: &Timeline, branch: Option<&str>) -> Result<()> {
         if !self.is_due(timeline) {
             return Ok(());
         }
@@ -66,25 +66,21 @@ impl Announcements {
     pub(super) fn begin(
         self: &Arc<Self>,
         timeline: &Timeline,
-        branch: &str,
+        branch: Option<&str>,
         made_by: Option<Decision>,
     ) -> Outcome {
-        let (search, row, name) = (self.search.clone(), timeline.clone(), branch.to_owned());
+        let branch = branch.map(str::to_owned);
+        let (search, row, name) = (self.search.clone(), timeline.clone(), branch.clone());
         let puts_later = search.may_store_members_later(timeline);
         let announce = waits::apart(async move {
             match puts_later {
                 true => search.rollback_guard.confirm_through(made_by).await,
-                false => search.announce_first_writer(&row, Some(&name)).await,
+                false => search.announce_first_writer(&row, name.as_deref()).await,
             }
         });
         let outcome = announce.boxed().shared();
         self.own.lock().insert(timeline.id, outcome.clone());
-        tokio::spawn(self.clone().record(
-            timeline.clone(),
-            branch.into(),
-            outcome.clone(),
-            puts_later,
-        ));
+        tokio::spawn(self.clone().record(timeline.clone(), branch, outcome.clone(), puts_later));
         outcome
     }
 
@@ -92,14 +88,14 @@ impl Announcements {
     async fn record(
         self: Arc<Self>,
         timeline: Timeline,
-        branch: String,
+        branch: Option<String>,
         outcome: Outcome,
         puts_later: bool,
     ) {
         let (key, rows) = (&timeline.key(), self.search.rows.speculative());
         let record = async {
             if puts_later {
-                self.search.store_first_members(&timeline, Some(&branch)).await?;
+                self.search.store_first_members(&timeline, branch.as_deref()).await?;
             }
             let record = rows.transact(|transaction| async move {
                 let Some(row) = transaction.get(key).await? else { return Ok(true) };

@@ -8,13 +8,14 @@ use silt_base::{Context, Error, Result};
 use silt_wire::ComputeMode;
 use silt_wire::protocol::control::Password;
 
+use super::early::StorageFacts;
 use super::{Occasion, Waker};
 use crate::branches::quota::Grant;
 use crate::branches::{BranchPath, taken};
 use crate::history::Point;
 use crate::rollback::Verified;
 use crate::rows::{
-    Branch, Eras, Now, Receipt, RequestId, Slot, Tenant, Timeline, Transaction, Unconfirmed,
+    Branch, Eras, Now, Owners, Receipt, RequestId, Slot, Tenant, Timeline, Transaction, Unconfirmed,
 };
 
 const LABEL_LENGTH_MAX: usize = 200;
@@ -97,7 +98,8 @@ pub struct ForkFacts {
 pub enum Found {
     /// It has come before, and has made this branch.
     Repeat(Box<Branch>),
-    Facts(Box<ForkFacts>, Grant),
+    /// With what an early start needs, if the request starts a writer.
+    Facts(Box<ForkFacts>, Option<Box<StorageFacts>>, Grant),
 }
 
 impl Waker {
@@ -176,11 +178,18 @@ impl Waker {
         }
         Receipt::expect_none(transaction, request.id);
         transaction.expect_absent(path.key());
-        let (tenant, receipt, existing, ()) = tokio::try_join!(
+        let owners = async {
+            match request.starts_writer {
+                true => transaction.prefetch(Owners::at(request.tenant.facts.id)).await,
+                false => Ok(()),
+            }
+        };
+        let (tenant, receipt, existing, (), ()) = tokio::try_join!(
             caller.reconfirm(transaction, request.tenant),
             Receipt::find(transaction, request.id),
             transaction.get(&key),
             transaction.prefetch(request.parent().key()),
+            owners,
         )?;
         match (receipt, existing) {
             (Some(receipt), named) => {
@@ -194,13 +203,18 @@ impl Waker {
         let grant = branches.quota.grant(&tenant, caller).await?;
         let (parent, parent_timeline) =
             Box::pin(branches.open_at(transaction, request.parent(), at)).await?;
-        let (point, eras) =
-            Box::pin(branches.fork_point(transaction, caller, &parent, &parent_timeline, at))
-                .await?;
+        let point = branches.fork_point(transaction, caller, &parent, &parent_timeline, at);
+        let storage = async {
+            match request.starts_writer {
+                true => StorageFacts::read(transaction, &parent_timeline).await,
+                false => Ok(None),
+            }
+        };
+        let ((point, eras), storage) = tokio::try_join!(Box::pin(point), storage)?;
         parent.check_may_become(path.name)?;
         let now = Box::pin(self.history.clocks.now()).await?;
         let facts = ForkFacts { tenant, parent, parent_timeline, point, eras, now };
-        Ok(Found::Facts(Box::new(facts), grant))
+        Ok(Found::Facts(Box::new(facts), storage.map(Box::new), grant))
     }
 }
 

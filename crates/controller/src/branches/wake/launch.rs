@@ -1,6 +1,6 @@
 //! Has a host start a compute that the catalog has recorded, or finds it running.
 
-use std::future::pending;
+use std::future::{pending, ready};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -21,6 +21,12 @@ pub struct Launch {
     pub plan: ComputePlan,
     /// It makes progress only [`beside`] the commit, after [`Waker::warm`], and while it is awaited.
     storage: Shared<BoxFuture<'static, (Result<Storage>, Waits)>>,
+}
+
+impl Launch {
+    pub fn with_storage(plan: ComputePlan, storage: Storage) -> Self {
+        Self { plan, storage: ready((Ok(storage), Waits::default())).boxed().shared() }
+    }
 }
 
 /// How an attempt to reach a compute ended.
@@ -49,7 +55,7 @@ pub async fn beside<T>(launch: Option<&Launch>, commit: impl Future<Output = T>)
 impl Waker {
     /// This does nothing yet.
     pub(super) fn prepare(&self, plan: ComputePlan) -> Launch {
-        let storage = Storage::read(self.history.clone(), self.shards.clone(), &plan);
+        let storage = Storage::read(self.history.clone(), self.shards.clone(), plan.clone());
         Launch { storage: waits::apart(storage).boxed().shared(), plan }
     }
 
@@ -64,18 +70,17 @@ impl Waker {
         });
     }
 
-    /// Starts a new fork's writer beside its announcement, and lets clients in once that is made.
+    /// Starts a new fork's writer beside its announcement, and has it answer clients once that is made.
     /// After a failure, the first login's wake does what is left.
     pub(super) async fn start_ahead(&self, launch: Launch, announcement: announcements::Outcome) {
-        let ComputePlan { compute, timeline, label, .. } = &launch.plan;
+        let ComputePlan { compute, label, .. } = &launch.plan;
         let host = compute.host;
-        let may_decline = self.has_other_host(Some(timeline.tenant.postgres), &[host]);
         let admit = || async {
             announcement.clone().await.0?;
             self.computes.admit_clients(compute).await
         };
         let (outcome, admitted) = tokio::join!(
-            self.start(&launch, StartOptions { may_decline, awaits_announcement: true }),
+            self.start(&launch, self.options_ahead(&launch.plan)),
             waits::uncounted(admit())
         );
         match outcome {

@@ -10,10 +10,11 @@
 //! | [`launch`] | announces a first writer, and has the host start the compute | the host, witnesses |
 //!
 //! If a row has changed, the request begins again with the facts. Nothing is left of its plan then:
-//! that has started no task, and no longer counts against the nodes that it chose.
+//! that no longer counts against the nodes that it chose, and its [`early`] start is cancelled.
 
 mod announcements;
 mod commit;
+mod early;
 mod facts;
 mod launch;
 mod look_up;
@@ -26,12 +27,13 @@ use std::time::{Duration, Instant};
 
 use futures::future::OptionFuture;
 use silt_api::CreateBranch;
-use silt_base::{NodeName, Result, waits};
+use silt_base::{NodeName, Result, planted, waits};
 use silt_wire::protocol::control::Password;
 use silt_wire::{ComputeMode, Secrets};
 
 pub use self::announcements::Announcements;
 use self::commit::Placed;
+use self::early::EarlyStart;
 use self::facts::{ForkRequest, Found};
 use self::launch::Launch;
 use self::plan::ComputePlan;
@@ -47,6 +49,8 @@ use crate::rows::{Branch, Decision, RequestId, Rows, Tenant};
 
 /// Long enough for a silent host to be found down, and shorter than a gateway waits.
 const WAKE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Each that is cancelled wastes a Postgres. A fork seldom needs a third attempt.
+const EARLY_STARTS_MAX: u32 = 2;
 
 /// Why a branch is woken.
 #[derive(Clone, Copy)]
@@ -104,6 +108,8 @@ struct CommittedFork {
     branch: Branch,
     /// Set if this request has recorded one.
     writer: Option<Launch>,
+    /// Set if that writer's host is starting it already.
+    early: Option<EarlyStart>,
     /// Whether the writer's host has missed a ping meanwhile.
     is_host_silent: bool,
     may_lack_unlogged_rows: bool,
@@ -111,7 +117,7 @@ struct CommittedFork {
 
 impl Waker {
     /// Forks a branch. Given a `place` among the wakes, it records a writer in the same commit
-    /// and returns its host, which starts it while the fork is confirmed. The fork needs no host: if
+    /// and returns its host, which starts it beside that commit. The fork needs no host: if
     /// none can start it now, the first connection wakes it.
     pub async fn fork(
         &self,
@@ -122,7 +128,7 @@ impl Waker {
     ) -> Result<Forked> {
         let began = Instant::now();
         let request = ForkRequest::new(tenant, wanted, id, place.is_some())?;
-        let CommittedFork { branch, writer, is_host_silent, may_lack_unlogged_rows } =
+        let CommittedFork { branch, writer, early, is_host_silent, may_lack_unlogged_rows } =
             self.record_fork(request).await?;
         METRICS.fork_seconds.observe(began.elapsed().as_secs_f64());
         let Some(launch) = writer else {
@@ -143,7 +149,10 @@ impl Waker {
         // So one round to the catalog's witnesses confirms both the fork and its acceptors.
         let decision = Decision(self.rows.commits());
         decision.note();
-        let announcement = self.announcements.begin(timeline, &branch.name, Some(decision));
+        let announcement = self.announcements.begin(timeline, Some(&branch.name), Some(decision));
+        if let Some(early) = early {
+            early.keep();
+        }
         let waker = self.clone();
         tokio::spawn(async move {
             waits::operation("start_ahead", waker.start_ahead(launch, announcement)).await;
@@ -154,12 +163,16 @@ impl Waker {
 
     /// The first three steps of a fork.
     async fn record_fork(&self, request: ForkRequest<'_>) -> Result<CommittedFork> {
-        let mut attempts = self.rows.speculative().attempts();
+        let (mut attempts, mut early_starts) = (self.rows.speculative().attempts(), 0);
         loop {
             let transaction = attempts.begin().await?;
-            let found = Box::pin(self.read_fork_facts(&transaction, request)).await;
-            let (facts, _grant) = match attempts.unless_stale(&transaction, found).await? {
-                Some(Found::Facts(facts, grant)) => (facts, grant),
+            let read_in = match planted::is_on("forks-compare-no-guess") {
+                true => self.rows.guesses().await?,
+                false => transaction.clone(),
+            };
+            let found = Box::pin(self.read_fork_facts(&read_in, request)).await;
+            let (facts, storage, _grant) = match attempts.unless_stale(&transaction, found).await? {
+                Some(Found::Facts(facts, storage, grant)) => (facts, storage, grant),
                 Some(Found::Repeat(branch)) if attempts.commit(&transaction).await? => {
                     let branch = *branch;
                     let may_lack_unlogged_rows =
@@ -167,6 +180,7 @@ impl Waker {
                     return Ok(CommittedFork {
                         branch,
                         writer: None,
+                        early: None,
                         is_host_silent: false,
                         may_lack_unlogged_rows,
                     });
@@ -182,7 +196,9 @@ impl Waker {
             };
 
             commit::write_fork(&transaction, &self.nodes.roster(), request, &fork);
-            let writer = fork.writer.map(|plan| self.prepare(plan));
+            early_starts += 1;
+            let storage = storage.filter(|_| early_starts <= EARLY_STARTS_MAX).map(|it| *it);
+            let (writer, early) = fork.writer.map(|plan| self.start_early(plan, storage)).unzip();
             let ping = OptionFuture::from(writer.as_ref().map(|launch| {
                 let (host, tenant) = (launch.plan.compute.host, request.tenant.facts.id);
                 waits::uncounted(self.nodes.check_way_to(host, tenant))
@@ -191,15 +207,21 @@ impl Waker {
             let (is_committed, host_answers) = launch::beside(writer.as_ref(), commit).await;
             if is_committed? {
                 placed.keep();
-                writer.as_ref().inspect(|launch| self.warm(launch));
+                let is_host_silent = host_answers == Some(false);
+                if let Some(launch) = &writer {
+                    self.warm(launch);
+                    if !is_host_silent {
+                        self.offer_login(&fork.tenant, &fork.branch, &launch.plan);
+                    }
+                }
                 let may_lack_unlogged_rows = fork.point.may_lack_unlogged_rows;
                 if fork.needs_moment {
                     self.branches.fill_in_moment(&fork.branch, fork.point);
                 }
-                let is_host_silent = host_answers == Some(false);
                 return Ok(CommittedFork {
                     branch: fork.branch,
                     writer,
+                    early: early.flatten(),
                     is_host_silent,
                     may_lack_unlogged_rows,
                 });

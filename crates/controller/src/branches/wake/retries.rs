@@ -52,7 +52,7 @@ impl Waker {
             };
             let (plan, host) = (&launch.plan, launch.plan.compute.host);
             if plan.mode == ComputeMode::Writer {
-                let announced = self.announcements.finish(&plan.timeline, path.name).await;
+                let announced = self.announcements.finish(&plan.timeline, Some(path.name)).await;
                 announced.context(format_args!("start {path}"))?;
             }
             if plan.new_lease.is_some() {

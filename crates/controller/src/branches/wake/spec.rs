@@ -12,11 +12,11 @@ use super::Waker;
 use super::plan::{ComputeConfig, ComputePlan};
 use crate::branches::logins::LoginPolicy;
 use crate::cluster::Shards;
-use crate::history::History;
+use crate::history::{Ancestry, History};
 
 static BOOT: LazyLock<BootId> = LazyLock::new(BootId::generate);
 
-/// Where a compute finds its pages. No decision depends on this, so it is read beside the commit.
+/// Where a compute finds its pages.
 #[derive(Clone)]
 pub struct Storage {
     pub lineage: Arc<Lineage>,
@@ -25,18 +25,22 @@ pub struct Storage {
 }
 
 impl Storage {
-    pub fn read(
+    /// `ancestry` is that of the plan's timeline.
+    pub fn new(plan: &ComputePlan, ancestry: &Ancestry, routes: Routes) -> Self {
+        let shard_count = plan.shards.count;
+        let lineage = Lineage { shard_count, ..Arc::unwrap_or_clone(ancestry.lineage()) };
+        Self { lineage: Arc::new(lineage), routes, is_from_0_1: ancestry.is_from_0_1() }
+    }
+
+    /// No decision depends on this, so it can be read beside the commit.
+    pub async fn read(
         history: Arc<History>,
         shards: Arc<Shards>,
-        plan: &ComputePlan,
-    ) -> impl Future<Output = Result<Self>> + use<> {
-        let (timeline, shard_count) = (plan.timeline.clone(), plan.shards.count);
-        async move {
-            let routes = shards.routes(timeline.tenant.id);
-            let (ancestry, routes) = tokio::try_join!(history.ancestry(&timeline), routes)?;
-            let lineage = Lineage { shard_count, ..Arc::unwrap_or_clone(ancestry.lineage()) };
-            Ok(Self { lineage: Arc::new(lineage), routes, is_from_0_1: ancestry.is_from_0_1() })
-        }
+        plan: ComputePlan,
+    ) -> Result<Self> {
+        let routes = shards.routes(plan.timeline.tenant.id);
+        let (ancestry, routes) = tokio::try_join!(history.ancestry(&plan.timeline), routes)?;
+        Ok(Self::new(&plan, &ancestry, routes))
     }
 }
 

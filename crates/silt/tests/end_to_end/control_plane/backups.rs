@@ -267,7 +267,7 @@ pub(super) async fn fork_and_start(shop: &Shop, fork: CreateBranch) -> String {
 }
 
 #[tokio::test]
-async fn a_forks_compute_starts_before_the_fork_is_confirmed_and_admits_nobody_until_then() {
+async fn a_forks_compute_starts_before_the_fork_is_confirmed_and_answers_nobody_until_then() {
     let shop = Shop::start_with(without_witnesses(), CreateTenant::named("shop")).await;
     let editions = block_editions(&shop.cluster);
     let url = fork_and_start(&shop, CreateBranch::fork("new", "main")).await;

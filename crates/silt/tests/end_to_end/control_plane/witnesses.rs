@@ -290,7 +290,7 @@ async fn a_cluster_that_restarts_without_most_witnesses_is_read_and_rescued() {
 }
 
 #[tokio::test]
-async fn a_started_fork_admits_nobody_until_the_witnesses_have_answered() {
+async fn a_started_fork_answers_nobody_until_the_witnesses_have_answered() {
     let (shop, witnesses, _) = Shop::with_spare_acceptors().await;
     let cluster = &shop.cluster;
     cluster.create_tenant("shop").await.execute("create table steps as select 1 step").await;

@@ -6,7 +6,7 @@ mod past;
 mod psql;
 
 use silt_api::{At, CreateBranch, CreateTenant};
-use silt_testkit::until;
+use silt_testkit::{Cluster, until};
 
 use self::meter::{Meter, Row};
 use self::psql::Psql;
@@ -30,6 +30,8 @@ const COSTS: &[Row] = &[
 
     ("a fork at an LSN",                    [     1,      4,      0,   1,   0,      0]),
 
+    ("a fork of a branch that sleeps",      [     2,      4,      0,   0,   0,      0]),
+
     ("a first connection",                  [     6,      7,      0,   6,  11,     56]),
 
     ("a select",                            [     1,      0,      0,   0,   0,      0]),
@@ -44,7 +46,7 @@ const COSTS: &[Row] = &[
 
     ("a drop",                              [     3,      5,      0,   1,   0,      0]),
 
-    ("a started fork, to its first answer", [     8,      6,      0,   5,  11,     60]),
+    ("a started fork, to its first answer", [     7,      2,      0,   4,  11,     60]),
 ];
 
 const SCHEMA: &str = "
@@ -56,6 +58,7 @@ const SCHEMA: &str = "
 #[tokio::test(flavor = "multi_thread")]
 async fn each_step_of_a_run_waits_for_just_what_the_table_says() {
     let mut meter = Meter::start(COSTS).await;
+    put_to_sleep(&meter.cluster, "asleep").await;
     meter.cluster.silt("tenant create shop").await;
     let mut main = Psql::connect(&meter.cluster.url("shop/main").await).await;
     main.run("CREATE TABLE early ();").await;
@@ -69,11 +72,25 @@ async fn each_step_of_a_run_waits_for_just_what_the_table_says() {
             CreateBranch { at: Some(past), ..CreateBranch::fork(format!("past-{run}"), "main") };
         let api = meter.cluster.api().await;
         meter.count("a fork at an LSN", api.create_branch("shop", &wanted)).await.unwrap();
+        let wanted = CreateBranch::fork(format!("fork-{run}"), "main");
+        let fork = api.create_branch("asleep", &wanted);
+        meter.count("a fork of a branch that sleeps", fork).await.unwrap();
         if meter.is_settled() {
             break;
         }
     }
     meter.check();
+}
+
+/// Makes a tenant whose acceptors no longer know whether its last writer has left commits unsaved.
+async fn put_to_sleep(cluster: &Cluster, tenant: &str) {
+    cluster.silt(&format!("tenant create {tenant}")).await;
+    cluster.silt(&format!("compute start {tenant}/main")).await;
+    cluster.silt(&format!("compute stop {tenant}/main")).await;
+    for acceptor in ["acceptor-1", "acceptor-2", "acceptor-3"] {
+        cluster.kill_node(acceptor).await;
+        cluster.start_node(acceptor).await;
+    }
 }
 
 /// The controller has not cached any of the rows.
@@ -121,7 +138,8 @@ async fn started_fork(meter: &mut Meter, name: &str) {
     let wanted = CreateBranch { start: true, ttl_seconds: Some(600), ..fork };
     let starts = monitors.ended("start_ahead").await;
     let to_first_answer = async {
-        let fork = api.create_branch("shop", &wanted).await.unwrap();
+        let (fork, confirmation) = api.begin_fork("shop", &wanted).await.unwrap();
+        confirmation.await.unwrap();
         // Or the login would race with the start, and might repeat some of it.
         until("it has started", async || monitors.ended("start_ahead").await > starts).await;
         let mut psql = Psql::connect(&fork.url.unwrap()).await;

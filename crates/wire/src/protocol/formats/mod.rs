@@ -13,7 +13,7 @@ use serde_reflection::{
 use silt_base::waits::Waits;
 use silt_base::{ComputeId, Error, ErrorKind};
 
-use super::{compute, control, log, pages};
+use super::{compute, control, gateway, log, pages};
 use crate::health::peers::Ping;
 use crate::term_port;
 use crate::transport::calls::{Call, CallVisitor};
@@ -178,6 +178,7 @@ fn messages_keep_their_layout() {
     let mut all = Listings::default();
     compute::visit_calls(all.of("compute"));
     control::visit_calls(all.of("control"));
+    gateway::visit_calls(all.of("gateway"));
     log::visit_calls(all.of("log"));
     pages::visit_calls(all.of("pages"));
     all.of("node").visit::<Ping>();

@@ -13,13 +13,14 @@ use crate::cluster::hosts::PlacementHints;
 use crate::cluster::roster::Roster;
 use crate::history::Point;
 use crate::rollback::Verified;
-use crate::rows::{Branch, Eras, PreviousHistory, Slot, Timeline};
+use crate::rows::{Branch, Eras, PreviousHistory, Slot, Tenant, Timeline};
 
 /// `silt run` gives its fork no more than this at a time.
 const RUN_TIME_TO_LIVE_MAX: Duration = Duration::from_hours(1);
 
 /// All that is decided about one fork.
 pub struct ForkPlan {
+    pub tenant: Tenant,
     pub branch: Branch,
     /// The fork's own. It gets its acceptors from `writer`.
     pub timeline: Timeline,
@@ -72,7 +73,7 @@ pub fn fork(
     let writer = request.starts_writer.then(|| {
         let slot = Slot::empty(timeline.id, ComputeMode::Writer);
         let start = StartingPoint::Head(Verified::being_made(timeline.clone()));
-        let (branch, timeline) = (branch.clone(), timeline.clone());
+        let (tenant, branch, timeline) = (tenant.clone(), branch.clone(), timeline.clone());
         let facts = Facts { tenant, branch, timeline, slot, password: None, receipt: None };
         let hints =
             PlacementHints { controller: Some(controller), is_for_a_run, ..Default::default() };
@@ -80,7 +81,7 @@ pub fn fork(
     });
     // A run's fork is soon dropped, and that is slower once its row has changed.
     let needs_moment = moment.is_none() && !is_for_a_run;
-    ForkPlan { branch, timeline, point, eras, needs_moment, writer: writer.flatten() }
+    ForkPlan { tenant, branch, timeline, point, eras, needs_moment, writer: writer.flatten() }
 }
 
 /// Whether the fork is used at once, and not for long.
