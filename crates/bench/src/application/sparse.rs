@@ -42,10 +42,9 @@ impl Row {
     /// Its value, after checking that it is this row and the page's only one.
     async fn value(self, session: &Session) -> Result<u64> {
         let Self { table, page } = self;
-        let sql = format!(
-            "select id, value from sparse_{table} where ctid > '({page},0)' and ctid < '({},0)'",
-            page + 1
-        );
+        // A bound on the next page would have Postgres read that one too.
+        let items = format!("ctid between '({page},0)' and '({page},{})'", u16::MAX);
+        let sql = format!("select id, value from sparse_{table} where {items}");
         let answer = session.text(&sql).await?;
         let value = answer.strip_prefix(&format!("{}|", self.id())).and_then(|it| it.parse().ok());
         value.ok_or_else(|| Error::damaged(format_args!("{sql}: got {answer:?}")))
