@@ -95,6 +95,18 @@ impl Workers {
 }
 
 impl Plan {
+    /// The size of the source's tables and indexes, as of their last vacuum or analysis.
+    pub async fn source_bytes(&self) -> Result<u64> {
+        #[derive(serde::Deserialize)]
+        struct Size {
+            bytes: u64,
+        }
+        let query =
+            "SELECT sum(greatest(relpages, 0)) * current_setting('block_size')::int AS bytes
+                     FROM pg_class";
+        self.snapshot.session.row(query).await.map(|Size { bytes }| bytes)
+    }
+
     /// Returns once all is saved, with the generated columns that have come out wrong.
     /// `progress` hears how many of the tables' bytes are copied, and of how many.
     pub async fn load(

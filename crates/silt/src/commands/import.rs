@@ -3,6 +3,7 @@
 mod logical;
 mod omissions;
 mod physical;
+mod shard_count;
 mod staging;
 mod upload;
 mod work_directory;
@@ -42,7 +43,8 @@ pub struct Import {
     /// most tables]
     #[arg(long)]
     database: Option<String>,
-    /// How many page servers share its pages; it cannot be changed later [default: 1]
+    /// How many page servers share its pages; it cannot be changed later [default: 1, doubled
+    /// until each has at most 256 GB, up to 16 and the number of page servers]
     #[arg(long)]
     shards: Option<u8>,
     /// How far back any moment can be read and forked [default: 7days]

@@ -12,6 +12,7 @@ use silt_base::{Context, Error, PostgresVersion, Result, TenantId};
 use silt_logical::{Masking, MaskingKey, Plan, Rules, Server, Snapshot, Target};
 
 use super::omissions::Tolerance;
+use super::shard_count;
 use super::staging::on_empty_branch;
 use crate::interruption::StopRequests;
 use crate::progress::Progress;
@@ -75,8 +76,12 @@ impl Options {
                 .and(Ok(tenant));
         }
         let (plan, version) = stop.interrupt(self.plan(source, self.postgres)).await?;
-        let tenant =
-            client.create_tenant(&CreateTenant { postgres: Some(version), ..wanted }).await?;
+        let choose =
+            async { shard_count::choose(client, wanted.shards, plan.source_bytes().await?).await };
+        let shards = stop.interrupt(choose).await?;
+        let tenant = client
+            .create_tenant(&CreateTenant { postgres: Some(version), shards, ..wanted })
+            .await?;
         // This command may stand still for any time, so it acts only on the `main` that it has made.
         let id = tenant.id;
         let copied = self.copy(client, &tenant.name, Some(id), plan, tolerance, stop).await;

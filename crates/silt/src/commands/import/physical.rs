@@ -7,9 +7,9 @@ use silt_base::{Error, ErrorKind, Result};
 use silt_postgres::image::{CopyOptions, DirectoryImage, PreparedCopy, Source};
 use tokio::task::spawn_blocking;
 
-use super::Import;
 use super::upload::upload;
 use super::work_directory::{Checkpoint, WorkDirectory};
+use super::{Import, shard_count};
 use crate::commands::sanitize::superuser_name;
 use crate::interruption::unless_interrupted;
 use crate::progress::Progress;
@@ -107,6 +107,7 @@ impl Run<'_> {
         self.wanted.tolerance.accept(&checkpoint.copy.omissions)?;
         let Import { ref name, shards, history, jobs, .. } = *self.wanted;
         let client = self.client.retrying_for(PATIENCE);
+        let shards = shard_count::choose(&client, shards, image.bytes()).await?;
         let import = match import {
             Some(import) => import,
             None => client.begin_import(&ImportTenant { name: name.clone(), shards }).await?,
