@@ -11,7 +11,7 @@ reads with random keys, so no policy that holds part of it will do. The only cou
 ## The design
 
 The controller tells a shard's owner of each start. The owner pins the lineage's layers by their ids, downloads those that it lacks, and
-follows each change to the list. See [the manual](../docs/capacity.md#active-tenants-on-page-servers-disks).
+follows each change to the list. [Later](partly-resident-shards.md), pins became ranges of chunks, and a shard could be kept in part. See [the manual](../docs/capacity.md#active-tenants-on-page-servers-disks).
 
 | Question | Chosen | Rejected, by reasoning and not by trial |
 |---|---|---|

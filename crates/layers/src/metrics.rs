@@ -24,7 +24,7 @@ metrics! {
     disk_cache_misses: Counter = "Chunks fetched from object storage",
     prefetched_bytes: Counter = "Layers fetched from object storage ahead of reads",
     awaited_chunks: Counter = "Chunks for which a read waited for object storage",
-    displaced_shards: Counter = "Resident shards that lost their place for lack of room",
+    displaced_shards: Counter = "Resident shards that could no longer be kept whole",
     hedged_reads: Counter = "Slow requests for a chunk that were sent a second time",
     damaged_copies: Counter = "Local copies that failed their checksum",
     chain_images: Counter = "Images written to cut a long chain of records",

@@ -313,9 +313,15 @@ impl Service for PageServer {
         shard: Shard,
     ) -> Result<ShardResidency> {
         caller.require(&[Role::Controller])?;
-        let silt_layers::ShardResidency { is_resident, bytes, bytes_on_disk, timelines, image } =
-            self.open_timelines.store().residency(tenant, shard).unwrap_or_default();
-        Ok(ShardResidency { is_resident, bytes, bytes_on_disk, timelines, image })
+        let held = self.open_timelines.store().residency(tenant, shard).unwrap_or_default();
+        Ok(ShardResidency {
+            is_resident: held.is_resident,
+            bytes: held.bytes,
+            bytes_kept: Some(held.bytes_kept),
+            bytes_on_disk: held.bytes_on_disk,
+            timelines: held.timelines,
+            image: held.image,
+        })
     }
 
     async fn end_residency(

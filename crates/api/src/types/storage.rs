@@ -68,6 +68,8 @@ pub struct ShardCopy {
     pub state: ResidencyState,
     /// The disk that the branches in use need, with their ancestors.
     pub bytes: u64,
+    /// The part of that for which the disk has room.
+    pub bytes_kept: Option<u64>,
     pub bytes_on_disk: u64,
 }
 
@@ -76,10 +78,11 @@ pub struct ShardCopy {
 pub enum ResidencyState {
     /// It has not been used lately, so nothing keeps it on the disk.
     Idle,
+    /// Some of what the disk has room for has not arrived yet.
     Downloading,
     /// All of it is on the disk, and is not evicted.
     Resident,
-    /// It is in use but does not fit, so reads may wait for object storage.
+    /// It is in use, and only a part of it fits and is kept, so reads may wait for object storage.
     NoRoom,
     /// The page server did not answer.
     Unknown,

@@ -1,12 +1,14 @@
 //! Moves a shard off a page server that is well, but has too much work or too little disk.
 //!
-//! Nothing forces such a move, so it is made only once the new owner has the shard on its disk.
+//! Nothing forces such a move, so it is made only once the new owner has its part of the shard on
+//! its disk.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use silt_api::Timestamp;
 use silt_base::{NodeName, Result, Shard, TenantId};
+use silt_wire::protocol::pages::ShardResidency;
 
 use super::roster::{Known, Roster};
 use super::{Shards, balance, placement};
@@ -54,8 +56,8 @@ impl Shards {
             });
             let Some(node) = for_room.flatten().or(for_work) else { continue };
             let attempt = async {
-                let is_ready = self.residency.prepare(node, tenant, shard, &held).await?;
-                if is_ready || !held.is_resident && for_work == Some(node) {
+                let copy = self.residency.prepare(node, tenant, shard, &held).await?;
+                if copy.is_none_or(|copy| is_worth_moving(&held, &copy, for_work == Some(node))) {
                     self.hand_over(tenant, shard, owner, node).await?;
                 }
                 Ok(true)
@@ -85,5 +87,31 @@ impl Shards {
             (is_meant && roster.get(node).is_some_and(Known::takes_work)).then_some(node)
         };
         self.move_shards(tenant, mover).await.map(drop)
+    }
+}
+
+/// A shard that is resident stays so. One that is not moves to be resident, or else away from an
+/// overworked server, if it keeps at least half as much: a standby's copy gets less than an owner's.
+fn is_worth_moving(held: &ShardResidency, copy: &ShardResidency, is_for_work: bool) -> bool {
+    copy.is_resident || is_for_work && !held.is_resident && copy.kept() >= held.kept() / 2
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_does_not_move_to_where_far_less_of_it_is_kept() {
+        let keeping = |bytes| ShardResidency {
+            is_resident: bytes == 100,
+            bytes: 100,
+            bytes_kept: Some(bytes),
+            ..ShardResidency::default()
+        };
+        let moves =
+            |from, to| [false, true].map(|it| is_worth_moving(&keeping(from), &keeping(to), it));
+        assert_eq!([moves(100, 100), moves(60, 100)], [[true, true]; 2]);
+        assert_eq!([moves(60, 30), moves(0, 0)], [[false, true]; 2]);
+        assert_eq!([moves(100, 99), moves(60, 29)], [[false, false]; 2]);
     }
 }

@@ -138,8 +138,8 @@ impl Residency {
             let state = match &answer {
                 Err(_) => ResidencyState::Unknown,
                 Ok(held) if !held.is_active() => ResidencyState::Idle,
+                Ok(held) if held.is_downloading() => ResidencyState::Downloading,
                 Ok(held) if !held.is_resident => ResidencyState::NoRoom,
-                Ok(held) if held.bytes_on_disk < held.bytes => ResidencyState::Downloading,
                 Ok(_) => ResidencyState::Resident,
             };
             let held = answer.unwrap_or_default();
@@ -150,6 +150,7 @@ impl Residency {
                 is_owner,
                 state,
                 bytes,
+                bytes_kept: Some(held.kept()),
                 bytes_on_disk,
             })
         });
@@ -165,17 +166,21 @@ impl Residency {
         self.server(node, REPORT_TIMEOUT).residency(tenant, shard).await
     }
 
-    /// Has `node` download what is `held` elsewhere, and waits for that. False if it has no room.
+    /// Has `node` download as much as it has room for of what is `held` elsewhere, and waits for that.
+    /// Returns what it holds then, or `None` if the shard is not active.
     pub async fn prepare(
         &self,
         node: NodeName,
         tenant: TenantId,
         shard: Shard,
         held: &ShardResidency,
-    ) -> Result<bool> {
-        let download = || self.copy_to(node, tenant, shard, held);
+    ) -> Result<Option<ShardResidency>> {
+        if !held.is_active() {
+            return Ok(None);
+        }
+        self.copy_to(node, tenant, shard, held).await?;
         // The second download fetches what was uploaded during the first.
-        Ok(!held.is_active() || download().await? && download().await?)
+        self.copy_to(node, tenant, shard, held).await.map(Some)
     }
 
     async fn copy_to(
@@ -184,11 +189,11 @@ impl Residency {
         tenant: TenantId,
         shard: Shard,
         held: &ShardResidency,
-    ) -> Result<bool> {
+    ) -> Result<ShardResidency> {
         let server = self.server(node, OPEN_TIMEOUT);
         let mut copy = server.mirror(tenant, shard, held.timelines.clone(), held.image).await?;
         let mut progress = (copy.bytes_on_disk, Instant::now());
-        while copy.is_resident && copy.bytes_on_disk < copy.bytes {
+        while copy.is_downloading() {
             if copy.bytes_on_disk > progress.0 {
                 progress = (copy.bytes_on_disk, Instant::now());
             } else if progress.1.elapsed() > STALL_MAX {
@@ -197,7 +202,7 @@ impl Residency {
             tokio::time::sleep(POLL_INTERVAL).await;
             copy = server.residency(tenant, shard).await?;
         }
-        Ok(copy.is_resident)
+        Ok(copy)
     }
 
     /// Frees a server's disk of a shard that is `held`, unless it is the owner or the standby.

@@ -1,16 +1,18 @@
-//! Fetches what a resident shard lacks. A shard has a task only while that goes on.
+//! Fetches the pinned chunks that a shard lacks. A shard has a task only while that goes on.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use silt_base::Result;
+use silt_base::{Context, Error, Result};
 
-use super::{DOWNLOADS_AT_ONCE, Listing, Residency, ShardName};
+use super::portion::{Portion, Stretches};
+use super::{ActiveShard, DOWNLOADS_AT_ONCE, Listing, Residency, ShardName};
 use crate::background::Chore;
-use crate::format::LayerId;
-use crate::storage::{Home, Layer, requests_for};
+use crate::format::{Directory, LayerId};
+use crate::storage::{Home, Layer, Span, requests_for};
 
 /// Layers that are missing from object storage, or damaged there.
 type Unfetched = HashMap<Home, HashSet<LayerId>>;
@@ -31,7 +33,10 @@ impl Residency {
 
     /// A list may be older than a merge or a purge, so the manifest decides about what is missing.
     async fn complete(self: &Arc<Self>, name: ShardName) -> Result<()> {
-        for (home, unfetched) in self.fetch(name, &self.lacking(name)).await? {
+        let mut unfetched = Unfetched::new();
+        self.find_stripes(name, &mut unfetched).await?;
+        self.fetch(name, &mut unfetched).await?;
+        for (home, unfetched) in unfetched {
             match Listing::newest(self.chunks.objects(), home).await {
                 Ok(newest) => self.renew(name, home, &unfetched, newest),
                 Err(error) if error.is_retryable() => return Err(error),
@@ -50,70 +55,129 @@ impl Residency {
         unfetched: &HashSet<LayerId>,
         newest: Listing,
     ) {
-        let current: HashSet<_> = newest.layers.iter().map(|it| it.record.id).collect();
+        let current: HashSet<_> = newest.layers().map(|it| it.record.id).collect();
         let outdated = unfetched - &current;
         let mut state = self.state.lock();
         let Some(shard) = state.shards.get_mut(&name) else { return };
-        let Some(member) = shard.members.get_mut(&home) else { return };
-        if !member.listing.layers.iter().any(|it| outdated.contains(&it.record.id)) {
+        if !shard.lists_any(home, &outdated) {
             return;
         }
         if newest.manifest.is_none() {
-            return state.remove_members(name..=name, |other, _| other == home);
+            return state.remove_members(&self.chunks, name..=name, |other, _| other == home);
         }
+        let member = shard.members.get_mut(&home).expect("it lists a layer");
         // After a restore from a backup, the outdated list has the higher rank.
-        member.listing.manifest = None;
+        member.manifest = None;
         let last_used = member.last_used;
-        self.set_member(shard, home, newest, last_used);
+        shard.set_member(&self.chunks, (name.1, home), newest, last_used);
         self.settle(&mut state, name, false);
     }
 
     fn free_replaced(&self, name: ShardName) {
-        let take = |shard: &mut super::ActiveShard| std::mem::take(&mut shard.replaced);
+        let take = |shard: &mut ActiveShard| std::mem::take(&mut shard.replaced);
         let replaced = self.state.lock().shards.get_mut(&name).map(take);
         for layer in replaced.unwrap_or_default() {
             self.chunks.remove(&layer, 0..layer.record.bytes());
         }
     }
 
-    fn lacking(&self, name: ShardName) -> Vec<Arc<Layer>> {
+    /// What `pick` makes of each of the shard's portions.
+    fn collect<T, Picked: IntoIterator<Item = T>>(
+        &self,
+        name: ShardName,
+        pick: impl FnMut(&Portion) -> Picked,
+    ) -> Vec<T> {
         let state = self.state.lock();
-        let shard = state.shards.get(&name).filter(|shard| shard.is_resident);
-        let layers = shard.into_iter().flat_map(super::ActiveShard::layers);
-        layers
-            .filter(|it| self.chunks.cached_bytes(it) < self.chunks.slot_bytes(it))
-            .cloned()
-            .collect()
+        state.shards.get(&name).into_iter().flat_map(ActiveShard::portions).flat_map(pick).collect()
     }
 
-    fn is_resident(&self, name: ShardName) -> bool {
-        self.state.lock().shards.get(&name).is_some_and(|shard| shard.is_resident)
-    }
-
-    /// All directories go first: with them, a read that misses waits for one request and not two.
-    async fn fetch(&self, name: ShardName, layers: &[Arc<Layer>]) -> Result<Unfetched> {
-        let from = |layer: &Arc<Layer>, start| {
-            requests_for((layer.clone(), self.chunks.numbers(start..layer.record.bytes())))
+    /// Reads the directories of the layers that other shards share, and pins the shard's own part.
+    async fn find_stripes(
+        self: &Arc<Self>,
+        name: ShardName,
+        unfetched: &mut Unfetched,
+    ) -> Result<()> {
+        let layers = self.collect(name, |it| it.awaits_directory().then(|| it.layer.clone()));
+        let searches = stream::iter(layers).map(|layer| async move {
+            let _turn = self.download_turns.take(name.0).await;
+            (self.find_data(name, layer.clone()).await, layer)
+        });
+        let mut outcomes = pin!(searches.buffer_unordered(DOWNLOADS_AT_ONCE / 2));
+        let mut found = HashMap::new();
+        while let Some((outcome, layer)) = outcomes.next().await {
+            found.extend(unless_lost(outcome, &layer, unfetched)?.map(|it| (layer.record.id, it)));
+            if !self.state.lock().shards.contains_key(&name) {
+                return Ok(());
+            }
+        }
+        let mut state = self.state.lock();
+        let Some(shard) = state.shards.get_mut(&name).filter(|_| !found.is_empty()) else {
+            return Ok(());
         };
-        let mut spans =
-            Vec::from_iter(layers.iter().flat_map(|it| from(it, it.record.directory.offset)));
-        spans.extend(layers.iter().flat_map(|it| from(it, 0)));
+        for portion in shard.members.values_mut().flat_map(|it| &mut it.portions) {
+            if let Some(data) = found.remove(&portion.layer.record.id) {
+                portion.learn_data(&self.chunks, data);
+            }
+        }
+        shard.pin(&self.chunks);
+        // Its size was a guess until now.
+        self.settle(&mut state, name, true);
+        Ok(())
+    }
+
+    async fn find_data(&self, (_, shard): ShardName, layer: Arc<Layer>) -> Result<Stretches> {
+        let (chunks, extent) = (self.chunks.clone(), layer.record.directory);
+        chunks.prefetch(&layer, chunks.of_directory(&layer)).await?;
+        let bytes = match chunks.read_cached(&layer, extent.range()).await {
+            Some(bytes) if extent.verify(&bytes).is_ok() => bytes,
+            _ => layer.read_verified(chunks.objects(), extent).await?,
+        };
+        let find = tokio::task::spawn_blocking(move || {
+            let directory = Directory::decode(&bytes).context(&layer)?;
+            Ok(Portion::find_data(&chunks, shard, &layer, &directory))
+        });
+        find.await.map_err(Error::unavailable)?
+    }
+
+    /// The directories of large layers go first: with them, a read that misses waits for one request
+    /// and not two. The newest data follows.
+    async fn fetch(&self, name: ShardName, unfetched: &mut Unfetched) -> Result<()> {
+        let chunks = &self.chunks;
+        let mut lacking: Vec<Span> = self.collect(name, |portion| {
+            Vec::from_iter(portion.lacking(chunks).map(|numbers| (portion.layer.clone(), numbers)))
+        });
+        lacking.sort_by_key(|(layer, _)| Reverse(layer.record.newest));
+        let directories = lacking.iter().filter(|(layer, _)| !chunks.is_small(layer));
+        let directories = directories.map(|(layer, _)| (layer.clone(), chunks.of_directory(layer)));
+        let spans =
+            Vec::from_iter(directories.chain(lacking.iter().cloned()).flat_map(requests_for));
         let requests = stream::iter(spans).map(|(layer, numbers)| async move {
             let _turn = self.download_turns.take(name.0).await;
-            match self.is_resident(name) {
-                true => Some((self.chunks.prefetch(&layer, numbers).await, layer)),
-                false => None,
+            // The shard may have lost its place meanwhile.
+            match chunks.is_pinned(&layer, numbers.start) {
+                true => (chunks.prefetch(&layer, numbers).await, layer),
+                false => (Ok(()), layer),
             }
         });
         let mut outcomes = pin!(requests.buffer_unordered(DOWNLOADS_AT_ONCE / 2));
-        let mut unfetched = Unfetched::new();
-        while let Some(Some((outcome, layer))) = outcomes.next().await {
-            match outcome {
-                Ok(()) => {}
-                Err(error) if error.is_retryable() => return Err(error),
-                Err(_) => drop(unfetched.entry(layer.home).or_default().insert(layer.record.id)),
-            }
+        while let Some((outcome, layer)) = outcomes.next().await {
+            unless_lost(outcome, &layer, unfetched)?;
         }
-        Ok(unfetched)
+        Ok(())
+    }
+}
+
+/// Notes a layer that cannot be had, which ends no download.
+fn unless_lost<T>(
+    outcome: Result<T>,
+    layer: &Layer,
+    unfetched: &mut Unfetched,
+) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if !error.is_retryable() => {
+            unfetched.entry(layer.home).or_default().insert(layer.record.id);
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
     }
 }

@@ -19,7 +19,7 @@ impl Residency {
     /// What `home` can be opened from with no request, if it is active and was open before.
     pub fn last_manifest(&self, home: Home) -> Option<LastManifest> {
         let state = self.state.lock();
-        let within = |shard: &ActiveShard| shard.members.get(&home)?.listing.last_manifest.clone();
+        let within = |shard: &ActiveShard| shard.members.get(&home)?.last_manifest.clone();
         match shard_of(home) {
             Some(name) => within(state.shards.get(&name)?),
             None => state.shards.values().find_map(within),
@@ -29,7 +29,7 @@ impl Residency {
     pub fn forget_manifests(&self) {
         let mut state = self.state.lock();
         for member in state.shards.values_mut().flat_map(|shard| shard.members.values_mut()) {
-            member.listing.last_manifest = None;
+            member.last_manifest = None;
         }
     }
 }

@@ -1,37 +1,41 @@
-//! Residency: the shards whose stored layers are all kept in the disk cache.
+//! Residency: the shards whose stored layers are kept in the disk cache.
 //!
-//! A shard is *active* from when it is asked for until it has long been unused. It is *resident*
-//! while `admission` finds room for it too: its layers are then pinned, and `download` fetches those
-//! that are lacking. None of that needs an open timeline, and `saved` carries it over a restart.
+//! A shard is *active* from when it is asked for until it has long been unused. `admission` gives it
+//! a place, and it is *resident* if that holds all of it. As much as the place holds is pinned, and
+//! `download` fetches what is lacking of that. None of this needs an open timeline, and `saved`
+//! carries it over a restart.
 //!
 //! Its lists only guide the cache. It also keeps each timeline's [`LastManifest`], to reopen it from.
 
 mod admission;
 mod download;
 mod manifests;
+mod portion;
 mod saved;
+mod shard;
+mod stripes;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use silt_base::{ImageId, Result, Shard, TenantId, TimelineId};
-use silt_objects::Objects;
+use silt_base::{ImageId, Shard, TenantId, TimelineId};
 use tokio::time::Instant;
 
-use self::admission::Candidate;
+use self::admission::{Candidate, Place};
 pub use self::manifests::LastManifest;
 use self::saved::Saved;
+pub use self::shard::Listing;
+use self::shard::{ActiveShard, Member};
 use crate::Options;
-use crate::background::{Chore, Turns};
+use crate::background::Turns;
 use crate::format::LayerId;
 use crate::metrics::METRICS;
-use crate::sorted_run::SortedRun;
-use crate::storage::{Chunks, Home, Layer, ManifestName, Pin};
+use crate::storage::{Chunks, Home, Layer, Pin};
 
-/// The part of the disk cache that resident shards may take. The rest serves all other reads.
+/// The part of the disk cache that active shards may pin. The rest serves all other reads.
 const RESIDENT_PERCENT: u64 = 80;
 /// The same with the output of merges under way, which is pinned beside its input.
 const MERGING_PERCENT: u64 = 95;
@@ -56,9 +60,12 @@ pub enum Use {
 /// How much of an active shard is on the disk. Sizes are in whole chunks.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ShardResidency {
-    /// False if the disk has no room for it.
+    /// False if the disk has no room for all of it.
     pub is_resident: bool,
     pub bytes: u64,
+    /// The part of `bytes` for which the disk has room.
+    pub bytes_kept: u64,
+    /// The part of that which is downloaded.
     pub bytes_on_disk: u64,
     pub timelines: Vec<TimelineId>,
     pub image: Option<ImageId>,
@@ -68,66 +75,12 @@ pub struct ShardResidency {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ResidencyTotals {
     pub resident_shards: u64,
+    /// All that is pinned, the parts of other active shards included.
     pub resident_bytes: u64,
-    /// Active shards for which there is no room, apart from standbys.
+    /// Active shards that are not resident, apart from standbys, and the part of them that is not kept.
     pub refused_shards: u64,
     pub refused_bytes: u64,
     pub limit_bytes: u64,
-}
-
-/// The stored layers of a timeline or an image at one moment.
-pub struct Listing {
-    /// The newest run's first.
-    layers: Vec<Arc<Layer>>,
-    manifest: Option<ManifestName>,
-    /// An owner is ahead of its manifest, and frees the layers that it replaces by itself.
-    is_owners: bool,
-    /// `None` unless the timeline was opened to make this list.
-    pub last_manifest: Option<LastManifest>,
-}
-
-impl Listing {
-    pub fn new(runs: &[Arc<SortedRun>], manifest: Option<ManifestName>, is_owners: bool) -> Self {
-        let layers = runs.iter().rev().flat_map(|run| run.layers.iter().cloned()).collect();
-        Self { layers, manifest, is_owners, last_manifest: None }
-    }
-
-    /// What the newest manifest lists, if there is one.
-    pub async fn newest(objects: &Objects, home: Home) -> Result<Self> {
-        let (name, manifest) = home.newest_manifest(objects, None).await?.unzip();
-        let runs = manifest.unwrap_or_default().runs.into_iter();
-        let runs = Vec::from_iter(runs.map(|run| SortedRun::from_record(home, run)));
-        Ok(Self::new(&runs, name, false))
-    }
-}
-
-/// One timeline of an active shard, or its image.
-struct Member {
-    listing: Listing,
-    bytes: u64,
-    last_used: SystemTime,
-    /// One for each layer while the shard is resident, and otherwise none.
-    pins: Vec<Pin>,
-}
-
-#[derive(Default)]
-struct ActiveShard {
-    members: HashMap<Home, Member>,
-    is_resident: bool,
-    is_standby: bool,
-    /// Layers that another server has replaced, and that may still take room here.
-    replaced: Vec<Arc<Layer>>,
-    download: Arc<Chore>,
-}
-
-impl ActiveShard {
-    fn bytes(&self) -> u64 {
-        self.members.values().map(|member| member.bytes).sum()
-    }
-
-    fn layers(&self) -> impl Iterator<Item = &Arc<Layer>> {
-        self.members.values().flat_map(|member| &member.listing.layers)
-    }
 }
 
 #[derive(Default)]
@@ -166,7 +119,7 @@ impl Residency {
         Arc::new(residency)
     }
 
-    /// Renews `homes` in a shard, or adds them, and makes the shard resident if there is room.
+    /// Renews `homes` in a shard, or adds them, and keeps as much of the shard as there is room for.
     pub fn note_use(
         self: &Arc<Self>,
         name: ShardName,
@@ -185,7 +138,9 @@ impl Residency {
         if usage != Use::Read {
             shard.is_standby = usage == Use::Standby;
         }
-        homes.for_each(|(home, listing)| self.set_member(shard, home, listing, self.now()));
+        for (home, listing) in homes {
+            shard.set_member(&self.chunks, (name.1, home), listing, self.now());
+        }
         self.settle(&mut state, name, true);
     }
 
@@ -202,7 +157,7 @@ impl Residency {
         let (Some(name), mut state) = (shard_of(home), self.state.lock()) else { return };
         let Some(shard) = state.shards.get_mut(&name) else { return };
         let Some(last_used) = shard.members.get(&home).map(|it| it.last_used) else { return };
-        self.set_member(shard, home, listing(), last_used);
+        shard.set_member(&self.chunks, (name.1, home), listing(), last_used);
         self.settle(&mut state, name, false);
     }
 
@@ -211,8 +166,8 @@ impl Residency {
         let state = self.state.lock();
         let shard = state.shards.get(&shard_of(layer.home)?)?;
         let has_room = self.chunks.pinned_bytes() < self.part_of_cache(MERGING_PERCENT);
-        (shard.is_resident && shard.members.contains_key(&layer.home) && has_room)
-            .then(|| self.chunks.pin(layer))
+        (shard.place == Place::Whole && shard.members.contains_key(&layer.home) && has_room)
+            .then(|| self.chunks.pin(layer, self.chunks.numbers(0..layer.record.bytes())))
     }
 
     /// Ends the residency of a tenant, or of a deleted timeline, whose chunks [`Self::maintain`] frees.
@@ -221,22 +176,25 @@ impl Residency {
         let names = (tenant, Shard { number: 0, count: 0 })
             ..=(tenant, Shard { number: u8::MAX, count: u8::MAX });
         let mut state = self.state.lock();
-        let layers = state.shards.range(names.clone()).flat_map(|(_, shard)| shard.layers());
+        let layers = state.shards.range(names.clone()).flat_map(|(_, shard)| shard.portions());
+        let layers = layers.map(|portion| &portion.layer);
         let ids = Vec::from_iter(layers.filter(|it| is_meant(it.home)).map(|it| it.record.id));
         // A whole tenant may be wanted again before then.
         state.unwanted.extend(ids.into_iter().filter(|_| timeline.is_some()));
         state.deleted.extend(timeline.map(|id| (id, Instant::now())));
-        state.remove_members(names, |home, _| is_meant(home));
+        state.remove_members(&self.chunks, names, |home, _| is_meant(home));
     }
 
     pub fn release_shard(&self, name: ShardName) {
-        self.state.lock().remove_members(name..=name, |_, _| true);
+        self.state.lock().remove_members(&self.chunks, name..=name, |_, _| true);
     }
 
     /// Lets go of what has expired or no longer fits, and saves what has changed. Blocks its thread.
     pub fn maintain(&self) {
         let mut state = self.state.lock();
-        state.remove_members(.., |_, member| self.unused_for(member) >= self.resident_for);
+        state.remove_members(&self.chunks, .., |_, member| {
+            self.unused_for(member) >= self.resident_for
+        });
         state.deleted.retain(|_, at| at.elapsed() < DELETION_REMEMBERED_FOR);
         self.admit(&mut state, None);
         let unwanted = std::mem::take(&mut state.unwanted);
@@ -249,9 +207,10 @@ impl Residency {
         let state = self.state.lock();
         let shard = state.shards.get(&name)?;
         let mut report = ShardResidency {
-            is_resident: shard.is_resident,
+            is_resident: shard.place == Place::Whole,
             bytes: shard.bytes(),
-            bytes_on_disk: shard.layers().map(|layer| self.chunks.cached_bytes(layer)).sum(),
+            bytes_kept: shard.kept_bytes,
+            bytes_on_disk: shard.portions().map(|portion| portion.bytes_on_disk()).sum(),
             ..ShardResidency::default()
         };
         for home in shard.members.keys() {
@@ -265,10 +224,11 @@ impl Residency {
 
     pub fn totals(&self) -> ResidencyTotals {
         let state = self.state.lock();
-        let refused = state.shards.values().filter(|shard| !shard.is_resident && !shard.is_standby);
-        let refused = Vec::from_iter(refused.map(ActiveShard::bytes));
+        let is_whole = |shard: &&ActiveShard| shard.place == Place::Whole;
+        let refused = state.shards.values().filter(|shard| !is_whole(shard) && !shard.is_standby);
+        let refused = Vec::from_iter(refused.map(|shard| shard.bytes() - shard.kept_bytes));
         ResidencyTotals {
-            resident_shards: state.shards.values().filter(|it| it.is_resident).count() as u64,
+            resident_shards: state.shards.values().filter(is_whole).count() as u64,
             resident_bytes: self.chunks.pinned_bytes(),
             refused_shards: refused.len() as u64,
             refused_bytes: refused.iter().sum(),
@@ -276,31 +236,9 @@ impl Residency {
         }
     }
 
-    fn set_member(&self, shard: &mut ActiveShard, home: Home, new: Listing, used: SystemTime) {
-        if let Some(Member { listing: old, last_used, .. }) = shard.members.get_mut(&home) {
-            *last_used = used;
-            if !new.is_owners && new.manifest < old.manifest {
-                return;
-            }
-            let id = |layer: &Arc<Layer>| layer.record.id;
-            if new.layers.iter().map(id).eq(old.layers.iter().map(id)) {
-                *old = new;
-                return;
-            }
-            if !new.is_owners {
-                let listed: HashSet<_> = new.layers.iter().map(id).collect();
-                shard.replaced.extend(old.layers.drain(..).filter(|it| !listed.contains(&id(it))));
-            }
-        }
-        let bytes = new.layers.iter().map(|layer| self.chunks.slot_bytes(layer)).sum();
-        // The old pins go only after these are taken.
-        let pins = if shard.is_resident { self.pins_for(&new) } else { Vec::new() };
-        shard.members.insert(home, Member { listing: new, bytes, last_used: used, pins });
-    }
-
     /// Acts on a change to a shard's members.
     fn settle(self: &Arc<Self>, state: &mut State, name: ShardName, is_use: bool) {
-        let applies = is_use && !state.shards[&name].is_resident;
+        let applies = is_use && state.shards[&name].place != Place::Whole;
         self.admit(state, applies.then_some(name));
         state.unsaved.insert(name);
         let chore = &state.shards[&name].download;
@@ -309,40 +247,44 @@ impl Residency {
         }
     }
 
-    /// Keeps the resident shards within their limit, with `applicant` among them if it wins a place.
+    /// Keeps the pinned chunks within their limit. Only the place of the `applicant` can grow, since
+    /// only a shard that is being used downloads.
     fn admit(&self, state: &mut State, applicant: Option<ShardName>) {
         let limit = self.part_of_cache(RESIDENT_PERCENT);
-        let more = applicant.map_or(0, |name| state.shards[&name].bytes());
-        let mut losers = Vec::new();
-        if self.chunks.pinned_bytes() + more > limit {
-            let rivals =
-                state.shards.iter().filter(|it| it.1.is_resident || applicant == Some(*it.0));
-            let candidates = rivals.map(|(&name, shard)| Candidate {
-                name,
-                is_resident: shard.is_resident,
-                is_standby: shard.is_standby,
-                unused_for: shard
-                    .members
-                    .values()
-                    .map(|it| self.unused_for(it))
-                    .min()
-                    .unwrap_or_default(),
-                parts: shard.members.iter().map(|(&home, member)| (home, member.bytes)).collect(),
-            });
-            losers = admission::losers(candidates.collect(), limit);
+        let lacking = |name| state.shards[&name].bytes() - state.shards[&name].kept_bytes;
+        let mut places = Vec::from_iter(applicant.map(|name| (name, Place::Whole)));
+        if self.chunks.pinned_bytes() + applicant.map_or(0, lacking) > limit {
+            let candidates = state.shards.iter().map(|(&name, shard)| self.candidate(name, shard));
+            places = admission::places(candidates.collect(), limit);
         }
-        if losers.iter().filter(|&&name| self.drop_unused_timelines(state, name)).count() > 0 {
+        let in_part = places.iter().filter(|(_, place)| *place != Place::Whole);
+        if in_part.filter(|(name, _)| self.drop_unused_timelines(state, *name)).count() > 0 {
             return self.admit(state, applicant);
         }
-        let winner = applicant.filter(|name| !losers.contains(name));
-        for name in winner.into_iter().chain(losers) {
+        for (name, place) in places {
             let shard = state.shards.get_mut(&name).expect("only active shards compete");
-            METRICS.displaced_shards.inc_by(shard.is_resident.into());
-            shard.is_resident = winner == Some(name);
-            for Member { listing, pins, .. } in shard.members.values_mut() {
-                *pins = if shard.is_resident { self.pins_for(listing) } else { Vec::new() };
+            let place = if applicant == Some(name) { place } else { shard.place.at_most(place) };
+            if place != shard.place {
+                METRICS.displaced_shards.inc_by((shard.place == Place::Whole).into());
+                shard.place = place;
+                shard.pin(&self.chunks);
+                state.unsaved.insert(name);
             }
-            state.unsaved.insert(name);
+        }
+    }
+
+    fn candidate(&self, name: ShardName, shard: &ActiveShard) -> Candidate {
+        let members = shard.members.iter();
+        Candidate {
+            name,
+            is_whole: shard.place == Place::Whole,
+            is_standby: shard.is_standby,
+            unused_for: members
+                .clone()
+                .map(|(_, it)| self.unused_for(it))
+                .min()
+                .unwrap_or_default(),
+            parts: members.map(|(&home, member)| (home, member.size)).collect(),
         }
     }
 
@@ -355,13 +297,9 @@ impl Residency {
         let is_mixed = timelines.clone().any(|(_, it)| it.last_used < since)
             && timelines.any(|(_, it)| it.last_used >= since);
         if is_mixed {
-            state.remove_members(name..=name, |_, member| member.last_used < since);
+            state.remove_members(&self.chunks, name..=name, |_, member| member.last_used < since);
         }
         is_mixed
-    }
-
-    fn pins_for(&self, listing: &Listing) -> Vec<Pin> {
-        listing.layers.iter().map(|layer| self.chunks.pin(layer)).collect()
     }
 
     fn part_of_cache(&self, percent: u64) -> u64 {
@@ -382,14 +320,20 @@ impl State {
     /// A shard goes with its last timeline.
     fn remove_members(
         &mut self,
+        chunks: &Arc<Chunks>,
         among: impl RangeBounds<ShardName>,
         goes: impl Fn(Home, &Member) -> bool,
     ) {
-        let emptied = self.shards.extract_if(among, |&name, ActiveShard { members, .. }| {
-            if members.extract_if(|&home, member| goes(home, member)).count() > 0 {
+        let emptied = self.shards.extract_if(among, |&name, shard| {
+            let has_changed = shard.members.extract_if(|&home, it| goes(home, it)).count() > 0;
+            let is_empty = shard.members.keys().all(|home| matches!(home, Home::Image(_)));
+            if has_changed {
                 self.unsaved.insert(name);
             }
-            members.keys().all(|home| matches!(home, Home::Image(_)))
+            if has_changed && !is_empty {
+                shard.pin(chunks);
+            }
+            is_empty
         });
         emptied.for_each(drop);
     }

@@ -1,7 +1,9 @@
-//! One file for each resident shard, so that the next process protects its layers from the start.
+//! One file for each shard that keeps something, so that the next process protects its layers from the start.
 //!
 //! The files are hints and are never synced. A shard whose file is lost or damaged keeps its cached
 //! chunks, and is resident again from its next fork or wake.
+//!
+//! The [`Details`] follow the other fields, where Silt 0.3 passes over them and does not write them.
 
 use std::fs;
 use std::io::ErrorKind::NotFound;
@@ -12,7 +14,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_base::{Context, Result};
 
-use super::{ActiveShard, Listing, Residency, ShardName};
+use super::portion::{Portion, Stretches};
+use super::{ActiveShard, Member, Place, Residency, ShardName};
 use crate::format::{LayerRecord, decode_sealed, encode_sealed};
 use crate::storage::{Home, Layer, ManifestName};
 
@@ -38,6 +41,13 @@ struct SavedMember {
     layers: Vec<LayerRecord>,
 }
 
+#[derive(Serialize, Deserialize)]
+struct Details {
+    place: Place,
+    /// For each layer of each member, in order, the chunks with the shard's data.
+    data: Vec<Option<Stretches>>,
+}
+
 impl Saved {
     pub fn new(directory: &Path) -> Self {
         Self { folder: Mutex::new(directory.join("resident")) }
@@ -57,14 +67,23 @@ impl Residency {
 
     fn restore_shard(&self, path: &Path) -> Result<()> {
         let bytes = fs::read(path).context(path.display())?;
-        let SavedShard { name, is_standby, members } =
-            decode_sealed(VERSION, &bytes).context(path.display())?;
-        let mut shard = ActiveShard { is_resident: true, is_standby, ..ActiveShard::default() };
+        let (SavedShard { name, is_standby, members }, Details { place, data }) =
+            decode(&bytes).context(path.display())?;
+        let mut shard = ActiveShard { place, is_standby, ..ActiveShard::default() };
+        let mut data = data.into_iter();
         for SavedMember { home, last_used, manifest, layers } in members {
-            let layers = layers.into_iter().map(|record| Layer::stored(home, record)).collect();
-            let listing = Listing { layers, manifest, is_owners: false, last_manifest: None };
-            self.set_member(&mut shard, home, listing, last_used.min(self.now()));
+            let portions = layers.into_iter().filter_map(|record| {
+                let known = data.next().flatten();
+                let mut portion = Portion::new(&self.chunks, name.1, Layer::stored(home, record))?;
+                if let Some(known) = known.filter(|_| portion.data().is_none()) {
+                    portion.learn_data(&self.chunks, known);
+                }
+                Some(portion)
+            });
+            let member = Member::new(portions.collect(), manifest, last_used.min(self.now()));
+            shard.members.insert(home, member);
         }
+        shard.pin(&self.chunks);
         self.state.lock().shards.insert(name, shard);
         Ok(())
     }
@@ -86,15 +105,43 @@ impl Residency {
         }
     }
 
-    fn to_saved(&self, name: ShardName) -> Option<SavedShard> {
+    fn to_saved(&self, name: ShardName) -> Option<(SavedShard, Details)> {
         let state = self.state.lock();
-        let shard = state.shards.get(&name).filter(|shard| shard.is_resident)?;
+        let shard = state.shards.get(&name).filter(|shard| shard.place != Place::default())?;
         let members = shard.members.iter().map(|(&home, member)| SavedMember {
             home,
             last_used: member.last_used,
-            manifest: member.listing.manifest,
-            layers: member.listing.layers.iter().map(|layer| layer.record.clone()).collect(),
+            manifest: member.manifest,
+            layers: member.portions.iter().map(|it| it.layer.record.clone()).collect(),
         });
-        Some(SavedShard { name, is_standby: shard.is_standby, members: members.collect() })
+        let data = shard.portions().map(|it| it.data().cloned()).collect();
+        let saved = SavedShard { name, is_standby: shard.is_standby, members: members.collect() };
+        Some((saved, Details { place: shard.place, data }))
+    }
+}
+
+/// A file without details is of a shard that was resident.
+fn decode(bytes: &[u8]) -> Result<(SavedShard, Details)> {
+    decode_sealed(VERSION, bytes).or_else(|_| {
+        Ok((decode_sealed(VERSION, bytes)?, Details { place: Place::Whole, data: Vec::new() }))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use silt_base::{Shard, TenantId};
+
+    use super::*;
+
+    #[test]
+    fn a_release_that_knows_no_details_reads_our_files_and_we_read_its() {
+        let name = (TenantId(7), Shard::WHOLE);
+        let saved = || SavedShard { name, is_standby: true, members: Vec::new() };
+        let place = Place::Part { has_directories: true, more_bytes: 9 };
+        let ours = encode_sealed(VERSION, &(saved(), Details { place, data: vec![None] }));
+        assert_eq!(decode_sealed::<SavedShard>(VERSION, &ours).unwrap().name, name);
+        assert_eq!(decode(&ours).unwrap().1.place, place);
+        let (its, details) = decode(&encode_sealed(VERSION, &saved())).unwrap();
+        assert_eq!((its.name, details.place), (name, Place::Whole));
     }
 }

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared, try_join_all};
 use parking_lot::Mutex;
-use silt_base::waits::{self, Waits};
+use silt_base::waits::{self, Wait, Waits};
 use silt_base::{Error, Result};
 use silt_objects::{Hedge, Objects};
 
@@ -25,6 +25,8 @@ use crate::metrics::METRICS;
 
 /// One prefetch asks for up to this many chunks: 2 MiB.
 const CHUNKS_PER_REQUEST: u64 = 16;
+/// A layer of up to this many chunks, 1 MiB, takes hardly longer to fetch than its directory.
+const SMALL_LAYER_CHUNKS: u64 = 8;
 
 /// Consecutive chunks of a layer.
 pub type Span = (Arc<Layer>, Range<u64>);
@@ -65,16 +67,23 @@ struct Registration {
     names: Vec<ChunkName>,
 }
 
-/// Keeps a layer's chunks from being evicted, those that arrive later too.
+/// Keeps some of a layer's chunks from being evicted, those that arrive later too.
 pub struct Pin {
     chunks: Arc<Chunks>,
     layer: LayerId,
-    count: u64,
+    pub numbers: Range<u64>,
+}
+
+impl Pin {
+    /// The capacity that those of its chunks take which have arrived.
+    pub fn bytes_on_disk(&self) -> u64 {
+        self.chunks.disk.table.lock().count_of(self.layer, &self.numbers) * self.chunks.chunk_bytes
+    }
 }
 
 impl Drop for Pin {
     fn drop(&mut self) {
-        self.chunks.disk.table.lock().unpin(self.layer, self.count);
+        self.chunks.disk.table.lock().unpin(self.layer, &self.numbers);
     }
 }
 
@@ -101,30 +110,38 @@ impl Chunks {
         self.disk.bytes() / self.chunk_bytes * BYTES_PER_SLOT
     }
 
-    pub fn pin(self: &Arc<Self>, layer: &Layer) -> Pin {
-        let (layer, count) = (layer.record.id, self.slot_bytes(layer) / self.chunk_bytes);
-        self.disk.table.lock().pin(layer, count);
-        Pin { chunks: self.clone(), layer, count }
+    pub fn pin(self: &Arc<Self>, layer: &Layer, numbers: Range<u64>) -> Pin {
+        self.disk.table.lock().pin(layer.record.id, &numbers);
+        Pin { chunks: self.clone(), layer: layer.record.id, numbers }
     }
 
-    /// What all pinned layers take once they are cached.
+    pub fn is_pinned(&self, layer: &Layer, number: u64) -> bool {
+        self.disk.table.lock().is_pinned((layer.record.id, number))
+    }
+
+    /// What all pinned chunks take once they are cached.
     pub fn pinned_bytes(&self) -> u64 {
         self.disk.table.lock().pinned() * self.chunk_bytes
     }
 
-    /// The capacity that is left for all other layers.
+    /// The capacity that is left for all other chunks.
     pub fn unpinned_bytes(&self) -> u64 {
         self.capacity_bytes().saturating_sub(self.pinned_bytes())
     }
 
-    /// The capacity that a whole layer takes.
-    pub fn slot_bytes(&self, layer: &Layer) -> u64 {
-        layer.record.bytes().next_multiple_of(self.chunk_bytes)
+    /// The capacity that these chunks take.
+    pub fn bytes_of(&self, numbers: &Range<u64>) -> u64 {
+        (numbers.end - numbers.start) * self.chunk_bytes
     }
 
-    /// The capacity that a layer takes now.
-    pub fn cached_bytes(&self, layer: &Layer) -> u64 {
-        self.disk.table.lock().count_of(layer.record.id) * self.chunk_bytes
+    /// The numbers of a layer's last chunks, which hold its directory.
+    pub fn of_directory(&self, layer: &Layer) -> Range<u64> {
+        self.numbers(layer.record.directory.range())
+    }
+
+    /// Whether a read that lacks the layer's directory fetches all of the layer with it.
+    pub fn is_small(&self, layer: &Layer) -> bool {
+        self.of_directory(layer).end <= SMALL_LAYER_CHUNKS
     }
 
     /// The numbers of the chunks that hold `range`.
@@ -150,7 +167,12 @@ impl Chunks {
 
     pub async fn read(self: &Arc<Self>, layer: &Arc<Layer>, range: Range<u64>) -> Result<Bytes> {
         // The pieces join this request, so a block that straddles two chunks costs one.
-        let _request = self.request_lacking(layer, self.numbers(range.clone()));
+        let mut numbers = self.numbers(range.clone());
+        let is_directory = range.start >= layer.record.directory.offset;
+        if is_directory && self.is_small(layer) && !numbers.clone().all(|it| self.has(layer, it)) {
+            numbers = 0..self.of_directory(layer).end;
+        }
+        let _request = self.request_lacking(layer, numbers);
         let read = |number| self.read_piece(layer, number, self.clip(&range, number));
         Ok(match try_join_all(self.numbers(range.clone()).map(read)).await?.as_slice() {
             [only] => only.clone(),
@@ -215,8 +237,9 @@ impl Chunks {
         let fetch_alone = || self.fetch(layer, number..number + 1);
         let first = async {
             let (request, is_wide) = self.join_or_start(layer, number);
+            let wait = Wait::begin();
             let (outcome, took) = request.await;
-            waits::add(took);
+            wait.end(took);
             match outcome {
                 // It may have failed for the sake of other chunks.
                 Err(_) if is_wide => fetch_alone().await,

@@ -1,9 +1,10 @@
 //! Which chunk each slot of the disk cache holds, and which slot to reuse next.
 //!
-//! Eviction is first in, first out, with a second chance for a chunk that was read. Chunks of
-//! pinned layers stay out of that queue, so a disk that is full of them makes no eviction slower.
+//! Eviction is first in, first out, with a second chance for a chunk that was read. Pinned
+//! chunks stay out of that queue, so a disk that is full of them makes no eviction slower.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use foldhash::HashMap;
 
@@ -23,7 +24,7 @@ pub struct Slots {
     layers: HashMap<LayerId, LayerSlots>,
     free: Vec<usize>,
     queue: VecDeque<u32>,
-    /// The chunks of all pinned layers, whether they are here yet or not.
+    /// The pinned chunks, whether they are here yet or not.
     pinned: u64,
 }
 
@@ -40,7 +41,18 @@ struct Slot {
 struct LayerSlots {
     by_number: Vec<u32>,
     filled: u32,
-    pins: u32,
+    /// Each range of chunks that is pinned, and how often. Ranges of different shards may overlap.
+    pins: Vec<(Range<u64>, u32)>,
+}
+
+impl LayerSlots {
+    fn is_pinned(&self, number: u64) -> bool {
+        self.pins.iter().any(|(numbers, _)| numbers.contains(&number))
+    }
+
+    fn unpinned(&self, numbers: &Range<u64>) -> impl Iterator<Item = u64> {
+        numbers.clone().filter(|number| !self.is_pinned(*number))
+    }
 }
 
 impl Slots {
@@ -66,8 +78,8 @@ impl Slots {
     /// The pinned chunks in slot `first` and beyond.
     pub fn pinned_from(&self, first: usize) -> impl Iterator<Item = (usize, ChunkName)> {
         self.slots.iter().enumerate().skip(first).filter_map(|(index, slot)| {
-            let layer = slot.layer.filter(|layer| self.layers[layer].pins > 0)?;
-            Some((index, (layer, slot.number.into())))
+            let name = (slot.layer?, slot.number.into());
+            self.is_pinned(name).then_some((index, name))
         })
     }
 
@@ -96,9 +108,16 @@ impl Slots {
         Some(slot)
     }
 
-    /// How many of a layer's chunks are here.
-    pub fn count_of(&self, layer: LayerId) -> u64 {
-        self.layers.get(&layer).map_or(0, |it| it.filled.into())
+    pub fn is_pinned(&self, (layer, number): ChunkName) -> bool {
+        self.layers.get(&layer).is_some_and(|layer| layer.is_pinned(number))
+    }
+
+    /// How many of these chunks of a layer are here.
+    pub fn count_of(&self, layer: LayerId, numbers: &Range<u64>) -> u64 {
+        let slots = self.layers.get(&layer).map_or(&[][..], |it| &it.by_number);
+        let within = |number: u64| slots.len().min(number as usize);
+        let slots = &slots[within(numbers.start)..within(numbers.end)];
+        slots.iter().filter(|slot| **slot != NO_SLOT).count() as u64
     }
 
     pub fn names_of(&self, layer: LayerId) -> Vec<ChunkName> {
@@ -124,7 +143,7 @@ impl Slots {
             let next = self.queue.pop_front()? as usize;
             let slot = &mut self.slots[next];
             slot.is_queued = false;
-            if slot.layer.is_none_or(|layer| self.layers[&layer].pins > 0) {
+            if slot.layer.is_none_or(|layer| self.layers[&layer].is_pinned(slot.number.into())) {
                 continue;
             }
             if !std::mem::take(&mut slot.was_read) {
@@ -146,28 +165,36 @@ impl Slots {
         layer.filled += 1;
         self.slots[slot] =
             Slot { layer: Some(id), number: number as u32, was_read: false, ..self.slots[slot] };
-        if layer.pins == 0 {
+        if !layer.is_pinned(number) {
             self.enqueue(slot);
         }
     }
 
-    pub fn pin(&mut self, id: LayerId, chunks: u64) {
+    pub fn pin(&mut self, id: LayerId, numbers: &Range<u64>) {
         let layer = self.layers.entry(id).or_default();
-        layer.pins += 1;
-        if layer.pins == 1 {
-            self.pinned += chunks;
+        if let Some((_, count)) = layer.pins.iter_mut().find(|(other, _)| other == numbers) {
+            *count += 1;
+        } else {
+            self.pinned += layer.unpinned(numbers).count() as u64;
+            layer.pins.reserve_exact(1);
+            layer.pins.push((numbers.clone(), 1));
         }
     }
 
-    pub fn unpin(&mut self, id: LayerId, chunks: u64) {
+    pub fn unpin(&mut self, id: LayerId, numbers: &Range<u64>) {
         let layer = self.layers.get_mut(&id).expect("a pinned layer is listed");
-        layer.pins -= 1;
-        if layer.pins == 0 {
-            self.pinned -= chunks;
-            let slots = layer.by_number.clone().into_iter().filter(|slot| *slot != NO_SLOT);
-            slots.for_each(|slot| self.enqueue(slot as usize));
-            self.drop_if_unused(id);
+        let place = layer.pins.iter().position(|(other, _)| other == numbers);
+        let place = place.expect("a pin is listed");
+        layer.pins[place].1 -= 1;
+        if layer.pins[place].1 > 0 {
+            return;
         }
+        layer.pins.swap_remove(place);
+        for number in Vec::from_iter(layer.unpinned(numbers)) {
+            self.pinned -= 1;
+            self.slot_of((id, number)).into_iter().for_each(|slot| self.enqueue(slot));
+        }
+        self.drop_if_unused(id);
     }
 
     fn enqueue(&mut self, slot: usize) {
@@ -185,7 +212,7 @@ impl Slots {
     }
 
     fn drop_if_unused(&mut self, id: LayerId) {
-        if matches!(self.layers[&id], LayerSlots { filled: 0, pins: 0, .. }) {
+        if matches!(&self.layers[&id], LayerSlots { filled: 0, pins, .. } if pins.is_empty()) {
             self.layers.remove(&id);
         }
     }
@@ -204,20 +231,29 @@ mod tests {
     fn eviction_takes_no_pinned_chunk_and_finds_any_other() {
         const CHUNKS: u64 = 8;
         let mut random = SmallRng::seed_from_u64(1);
-        let (mut slots, mut pinned) = (Slots::default(), HashSet::new());
+        let (mut slots, mut pins) = (Slots::default(), Vec::<(LayerId, Range<u64>)>::new());
         let mut model = std::collections::HashMap::<usize, ChunkName>::new();
         for _ in 0..20_000 {
             let mut below = |limit: u64| random.next_u64() % limit;
             let name @ (layer, _) = (LayerId([below(6) as u8; 16]), below(CHUNKS));
             let known = model.iter().find(|(_, it)| **it == name).map(|(slot, _)| *slot);
             assert_eq!(slots.find(name), known);
+            let chunks = pins.iter().flat_map(|(layer, it)| it.clone().map(|it| (*layer, it)));
+            let pinned = HashSet::<ChunkName>::from_iter(chunks);
+            assert_eq!(slots.pinned(), pinned.len() as u64);
             match below(20) {
                 0 => {
                     slots.resize(below(40) as usize);
                     model.retain(|slot, _| *slot < slots.capacity());
                 }
-                1 if pinned.insert(layer) => slots.pin(layer, CHUNKS),
-                2 if pinned.remove(&layer) => slots.unpin(layer, CHUNKS),
+                1 if pins.len() < 8 => {
+                    pins.push((layer, below(name.1 + 1)..name.1 + 1));
+                    slots.pin(layer, &pins[pins.len() - 1].1);
+                }
+                2 if !pins.is_empty() => {
+                    let (layer, numbers) = pins.swap_remove(below(pins.len() as u64) as usize);
+                    slots.unpin(layer, &numbers);
+                }
                 3 if known.is_some() => {
                     let slot = slots.take(name).unwrap();
                     slots.give_back(slot, None);
@@ -226,16 +262,15 @@ mod tests {
                 _ if known.is_some() => {}
                 _ => match slots.vacate() {
                     Some(slot) => {
-                        assert!(model.insert(slot, name).is_none_or(|it| !pinned.contains(&it.0)));
+                        assert!(model.insert(slot, name).is_none_or(|it| !pinned.contains(&it)));
                         slots.give_back(slot, Some(name));
                     }
                     None => {
-                        let unevictable = model.values().filter(|it| pinned.contains(&it.0));
+                        let unevictable = model.values().filter(|it| pinned.contains(it));
                         assert_eq!(unevictable.count(), slots.capacity());
                     }
                 },
             }
-            assert_eq!(slots.pinned(), pinned.len() as u64 * CHUNKS);
         }
     }
 }

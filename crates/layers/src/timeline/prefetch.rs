@@ -3,7 +3,7 @@
 //! A request to object storage takes about as long for 2 MiB as for one chunk, so few large ones go
 //! side by side. No read waits for a turn here: it joins a request that is under way, or makes its own.
 //!
-//! Shares of the disk cache are of what resident shards leave of it.
+//! Shares of the disk cache are of what active shards leave of it.
 
 use std::collections::{HashSet, VecDeque};
 use std::ops::Range;

@@ -13,7 +13,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Timeline {
     /// Has the stored layers of this timeline and its ancestors downloaded to the disk cache, and
-    /// kept there until they are unused for [`crate::Options::resident_for`], if there is room.
+    /// kept there until they are unused for [`crate::Options::resident_for`], as far as there is room.
     pub fn make_resident(&self) {
         self.core.note_use(Use::Start);
     }

@@ -14,6 +14,7 @@ mod merges;
 mod model;
 mod overflow;
 mod ownership;
+mod partial_residency;
 mod reads;
 mod residency;
 mod salvage;

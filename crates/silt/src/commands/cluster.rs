@@ -178,7 +178,7 @@ pub async fn status(context: &Context) -> Result<()> {
     let mut text = table(["NAME", "ROLE", "STATE", "ZONE", "ADDRESS", "PID"], rows);
     for NodeStatus { name, problem, waiting, protection, load, .. } in &nodes {
         text.extend(load.get(SHARDS_WITHOUT_ROOM).filter(|count| **count > 0).map(|count| {
-            format!("\n{name} has no room on its disk for some active shards ({count}), so they are slower")
+            format!("\n{name} has no room on its disk for the whole of some active shards ({count}), so they are slower")
         }));
         text.extend(load.get("catalog_witnesses_silent").filter(|it| **it > 0).map(|_| {
             format!(

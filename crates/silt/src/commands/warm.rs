@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use silt_api::{FIRST_BRANCH, Residency, ResidencyState};
+use silt_api::{FIRST_BRANCH, Residency, ResidencyState, ShardCopy};
 use silt_base::{Error, Result};
 
 use crate::context::Context;
@@ -35,8 +35,8 @@ impl Warm {
         while !self.no_wait
             && residency.copies.iter().any(|copy| copy.state == ResidencyState::Downloading)
         {
-            let copies = residency.copies.iter().filter(|it| it.state != ResidencyState::NoRoom);
-            let done = copies.clone().map(|copy| copy.bytes_on_disk).sum();
+            let copies = residency.copies.iter();
+            let done = copies.clone().map(|copy| copy.bytes_on_disk.min(kept(copy))).sum();
             if done != last_change.0 {
                 last_change = (done, Instant::now());
             } else if last_change.1.elapsed() > STALL_MAX {
@@ -44,7 +44,7 @@ impl Warm {
                     "the download has stalled; see the page server's log, and `silt scrub`",
                 ));
             }
-            progress.report(done, copies.map(|copy| copy.bytes).sum());
+            progress.report(done, copies.map(kept).sum());
             tokio::time::sleep(POLL_INTERVAL).await;
             polls += 1;
             residency = match polls.is_multiple_of(POLLS_PER_REQUEST) {
@@ -56,11 +56,13 @@ impl Warm {
         for copy in residency.copies.iter().filter(|copy| copy.is_owner) {
             let (node, shard) = (copy.node, copy.shard);
             match copy.state {
-                ResidencyState::Resident | ResidencyState::Downloading => {}
-                ResidencyState::NoRoom => {
+                ResidencyState::Resident | ResidencyState::Downloading
+                    if kept(copy) == copy.bytes => {}
+                ResidencyState::Resident | ResidencyState::Downloading | ResidencyState::NoRoom => {
+                    let (kept, bytes) = (mebibytes(kept(copy)), mebibytes(copy.bytes));
                     return Err(Error::conflict(format_args!(
-                        "{node} has no room for shard {shard}; give it a larger disk or \
-                         --disk-cache, or add a page server"
+                        "{node} has no room for shard {shard}, and keeps {kept} of its {bytes}; \
+                         give it a larger disk or --disk-cache, or add a page server"
                     )));
                 }
                 ResidencyState::Idle | ResidencyState::Unknown => {
@@ -74,13 +76,22 @@ impl Warm {
     }
 }
 
+/// A controller of Silt 0.3 does not say, and its page servers keep all or nothing.
+fn kept(copy: &ShardCopy) -> u64 {
+    copy.bytes_kept.unwrap_or(if copy.state == ResidencyState::NoRoom { 0 } else { copy.bytes })
+}
+
+fn mebibytes(bytes: u64) -> String {
+    format!("{}MiB", bytes.div_ceil(1 << 20))
+}
+
 pub fn residency_table(residency: &Residency) -> String {
-    let mebibytes = |bytes: u64| format!("{}MiB", bytes.div_ceil(1 << 20));
     let rows = residency.copies.iter().map(|copy| {
         let state = match copy.state {
             ResidencyState::Idle => "idle",
             ResidencyState::Downloading => "downloading",
             ResidencyState::Resident => "resident",
+            ResidencyState::NoRoom if kept(copy) > 0 => "in part",
             ResidencyState::NoRoom => "no room",
             ResidencyState::Unknown => "unknown",
         };
@@ -90,8 +101,9 @@ pub fn residency_table(residency: &Residency) -> String {
             if copy.is_owner { "owner" } else { "standby" }.into(),
             state.into(),
             mebibytes(copy.bytes_on_disk),
+            mebibytes(kept(copy)),
             mebibytes(copy.bytes),
         ]
     });
-    table(["SHARD", "PAGE SERVER", "AS", "STATE", "ON DISK", "OF"], rows)
+    table(["SHARD", "PAGE SERVER", "AS", "STATE", "ON DISK", "ROOM FOR", "OF"], rows)
 }

@@ -23,8 +23,8 @@ pub const PROFILE_BYTES_MAX: usize = 448 << 10;
 /// How many connections a client keeps to one server.
 pub const CONNECTIONS_PER_CLIENT: usize = 4;
 
-/// Figures in a page server's heartbeat: what its resident shards take and may take of its disk,
-/// and how many active shards it has no room for.
+/// Figures in a page server's heartbeat: what its active shards take and may take of its disk,
+/// and how many of them it cannot keep whole.
 pub const RESIDENT_BYTES: &str = "resident_shard_bytes";
 pub const RESIDENT_LIMIT_BYTES: &str = "resident_limit_bytes";
 pub const SHARDS_WITHOUT_ROOM: &str = "shards_without_room";
@@ -131,9 +131,13 @@ pub struct CleanupProgress {
 /// How much of a shard one page server holds on its disk. All is empty unless it is active there.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardResidency {
-    /// False if the disk has no room for it.
+    /// False if the disk has no room for all of it.
     pub is_resident: bool,
     pub bytes: u64,
+    /// The part of `bytes` for which the disk has room. Silt 0.3 keeps all or none, and does not say.
+    #[serde(default)]
+    pub bytes_kept: Option<u64>,
+    /// The part of that which is downloaded.
     pub bytes_on_disk: u64,
     /// Those that have lately been used, and their ancestors.
     pub timelines: Vec<TimelineId>,
@@ -143,6 +147,15 @@ pub struct ShardResidency {
 impl ShardResidency {
     pub fn is_active(&self) -> bool {
         !self.timelines.is_empty()
+    }
+
+    /// What is on the disk once the download has ended.
+    pub fn kept(&self) -> u64 {
+        self.bytes_kept.unwrap_or(if self.is_resident { self.bytes } else { 0 })
+    }
+
+    pub fn is_downloading(&self) -> bool {
+        self.bytes_on_disk < self.kept()
     }
 }
 

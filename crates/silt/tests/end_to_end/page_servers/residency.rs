@@ -68,6 +68,9 @@ async fn a_woken_tenant_stays_on_the_disk_through_a_neighbour_s_scan() {
     read_fork(&cluster, "large/scan").await;
     let refusal = cluster.try_silt("tenant warm large").await.failure();
     assert!(refusal.contains("has no room for shard 0"), "{refusal}");
+    let large = cluster.api().await.residency("large").await.unwrap().copies[0];
+    assert!(large.bytes_kept == Some(large.bytes_on_disk) && large.bytes_on_disk > 0, "{large:?}");
+    assert!(cluster.silt("tenant show large").await.contains("in part"));
     until("the status says so", async || cluster.silt("status").await.contains("has no room"))
         .await;
     read_fork_without_layers(&cluster).await;
