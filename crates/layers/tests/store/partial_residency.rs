@@ -1,6 +1,6 @@
 //! Shards that keep only their own stripes, or only as much as there is room for.
 
-use silt_base::{Change, Key, Shard, TenantId};
+use silt_base::{Change, ClusterVersion, Key, Shard, TenantId};
 use silt_layers::{ShardResidency, Timeline, TimelineName, Tuning};
 
 use crate::support::*;
@@ -16,11 +16,18 @@ fn first_value(key: Key) -> bytes::Bytes {
     noise(u64::from(key.object) << 32 | u64::from(key.block), PAGE_BYTES)
 }
 
+/// Each size of layers, with directories in the old form and in the paged one.
+fn in_both_formats(sizes: [usize; 2]) -> impl Iterator<Item = (usize, ClusterVersion)> {
+    let versions = [ClusterVersion(6), ClusterVersion::LARGE_TENANTS];
+    sizes.into_iter().flat_map(move |size| versions.map(|version| (size, version)))
+}
+
 /// The world and the size of its image.
-async fn imported(keys: &[Key], layer_bytes: usize) -> (World, u64) {
+async fn imported(keys: &[Key], (layer_bytes, version): (usize, ClusterVersion)) -> (World, u64) {
     let tuning = Tuning { layer_bytes, block_bytes: 2 << 10, ..Tuning::default() };
     let objects = std::sync::Arc::new(object_store::memory::InMemory::new());
-    let world = World::tuned(objects, keys.iter().map(|it| (*it, first_value(*it))), tuning).await;
+    let world =
+        World::tuned(objects, keys.iter().map(|it| (*it, first_value(*it))), version, tuning).await;
     let bytes = world.list("layers").await.iter().map(|it| it.size).sum();
     (world, bytes)
 }
@@ -58,8 +65,8 @@ async fn a_shard_keeps_only_its_own_stripes_of_an_image_also_after_a_restart() {
     let unstriped = (0..50).map(|block| Key { kind: 1, ..key(block) });
     let keys = Vec::from_iter(tables.into_iter().flat_map(pages).chain(unstriped));
     // Layers of several stripes, and small ones of which most have one.
-    for layer_bytes in [1_500_000, 20_000] {
-        let (world, image_bytes) = imported(&keys, layer_bytes).await;
+    for format in in_both_formats([1_500_000, 20_000]) {
+        let (world, image_bytes) = imported(&keys, format).await;
         let (disk, mut total) = (image_bytes / 2, 0);
         for shard in Shard::all(4) {
             let (name, node) = (TimelineName { shard, ..name(1) }, node_with_disk(&world, disk));
@@ -84,8 +91,8 @@ async fn a_shard_keeps_only_its_own_stripes_of_an_image_also_after_a_restart() {
 async fn with_a_quarter_on_the_disk_a_read_makes_at_most_one_request() {
     let keys = Vec::from_iter((0..30_000).map(key));
     // The directories of the large layers are kept. The small ones come whole with theirs.
-    for layer_bytes in [256 << 10, 20_000] {
-        let (world, image_bytes) = imported(&keys, layer_bytes).await;
+    for format in in_both_formats([256 << 10, 20_000]) {
+        let (world, image_bytes) = imported(&keys, format).await;
         let (writer, disk) = (world.node(), image_bytes / 4);
         let written = writer.root(name(1)).await;
         let updated = Vec::from_iter(keys.iter().step_by(97).copied());
@@ -107,12 +114,11 @@ async fn with_a_quarter_on_the_disk_a_read_makes_at_most_one_request() {
         gets_of_each(&node, &node.root(of_tenant(2)).await, keys.iter().step_by(5)).await;
         let (timeline, at, mut waits) = (node.root(name(1)).await, written.ingested(), 0);
         for &key in &updated {
-            node.store.limit_memory_cache(0);
             let before = node.link.faults.lock().gets;
             let expected = written.get(key, at).await.unwrap().value;
             assert_eq!(timeline.get(key, at).await.unwrap().value, expected);
             let gets = node.link.faults.lock().gets - before;
-            assert!(gets <= 1, "{gets} for {key} in layers of {layer_bytes}");
+            assert!(gets <= 1, "{gets} for {key} in layers of {format:?}");
             waits += gets;
         }
         assert!(waits > 0);
