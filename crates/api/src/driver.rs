@@ -4,6 +4,7 @@
 //! driver that cannot do that must check the certificate, and be told of its authority.
 
 use std::ffi::OsString;
+use std::net::SocketAddr;
 use std::os::unix::ffi::OsStringExt;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
@@ -82,6 +83,43 @@ impl<'a> PostgresUrl<'a> {
 
     pub fn uses_tls(&self) -> bool {
         self.setting("sslmode").is_some()
+    }
+
+    /// As a gateway takes it: `role.tenant.branch`.
+    pub fn user(&self) -> &'a str {
+        self.user
+    }
+
+    /// It has no character that needs an escape.
+    pub fn password(&self) -> &'a str {
+        self.password
+    }
+
+    /// The database's name, which need not be UTF-8.
+    pub fn database(&self) -> Vec<u8> {
+        percent_decode_str(self.database).collect()
+    }
+
+    /// Each gateway's host and port, once, in the order in which to try them.
+    pub fn gateways(&self) -> Result<Vec<(String, u16)>> {
+        let ((hosts, ports), mut list) = (self.hosts_and_ports(), Vec::new());
+        for (host, port) in hosts.split(',').zip(ports.split(',')) {
+            let no_port = |_| Error::invalid(format_args!("the gateway {host} has no port {port}"));
+            let gateway = (host.to_owned(), port.parse().map_err(no_port)?);
+            if !list.contains(&gateway) {
+                list.push(gateway);
+            }
+        }
+        Ok(list)
+    }
+
+    /// The URL of the same database at a forwarder. Only one beyond loopback demands TLS.
+    pub fn through(&self, forwarder: SocketAddr, user: &str, password: &str) -> String {
+        let demands = ["sslmode", "channel_binding"].into_iter();
+        let demands = demands.filter(|_| !forwarder.ip().is_loopback());
+        let settings = demands.filter_map(|name| Some(format!("{name}={}", self.setting(name)?)));
+        PostgresUrl { user, password, gateways: &forwarder.to_string(), ..*self }
+            .write("postgresql", settings)
     }
 
     /// The URL of another of the branch's databases, whose name is percent-encoded.

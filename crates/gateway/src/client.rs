@@ -71,7 +71,7 @@ impl Authenticated {
         startup.remove("channel_binding");
         if self.credential.login.role == Login::ADMIN_ROLE {
             let own = startup.get("options")?;
-            startup.set("options", &format!("{ADMIN_OPTIONS} {own}"));
+            startup.set("options", format!("{ADMIN_OPTIONS} {own}"));
         }
         Ok(startup.encode())
     }

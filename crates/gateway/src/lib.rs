@@ -5,7 +5,6 @@
 //! as for a host on another machine, it relays the session.
 
 mod addressing;
-mod backend;
 mod cancel;
 mod client;
 mod drain;
@@ -21,7 +20,7 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 use silt_base::metrics::{self, Counter, Gauge, Histogram};
 use silt_base::{FairShare, Result};
-use silt_login::{messages, scram, tls};
+use silt_login::{greeting as backend, messages, scram, tls};
 use silt_wire::security::{HandshakeQueue, PublicTls, PublicTlsOptions};
 use silt_wire::transport::lanes::{LaneOptions, Lanes};
 use silt_wire::{Incoming, Node, accept_patiently, protocol};

@@ -79,9 +79,9 @@ impl Startup {
     }
 
     /// Replaces every value of `name`, so that a repeated `user` cannot slip past the gateway.
-    pub fn set(&mut self, name: &str, value: &str) {
+    pub fn set(&mut self, name: &str, value: impl AsRef<[u8]>) {
         self.remove(name);
-        self.parameters.push((name.to_owned(), value.into()));
+        self.parameters.push((name.to_owned(), value.as_ref().to_vec()));
     }
 
     pub fn remove(&mut self, name: &str) {
@@ -157,7 +157,12 @@ impl Message {
             ErrorKind::Damaged => "XX001",
             ErrorKind::Internal => "XX000",
         };
-        let text = error.to_string().replace('\0', " ");
+        Self::fatal(state, &error.to_string())
+    }
+
+    /// The error that ends a connection.
+    pub fn fatal(state: &str, text: &str) -> Self {
+        let text = text.replace('\0', " ");
         Self::build(tag::ERROR, |body| {
             for (field, value) in [(b'S', "FATAL"), (b'V', "FATAL"), (b'C', state), (b'M', &text)] {
                 body.put_u8(field);
@@ -165,6 +170,12 @@ impl Message {
             }
             body.put_u8(0);
         })
+    }
+
+    /// One field of an error message, such as `C` for its SQLSTATE.
+    pub fn field(&self, name: u8) -> Option<&str> {
+        let mut fields = self.body.split(|&byte| byte == 0);
+        str::from_utf8(fields.find_map(|field| field.strip_prefix(&[name]))?).ok()
     }
 
     pub async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Result<Self> {

@@ -18,7 +18,8 @@ use tokio_util::either::Either;
 
 /// The first byte of a handshake. No packet of Postgres's is long enough to begin with it.
 const HANDSHAKE_RECORD: u8 = 22;
-const POSTGRES_ALPN: &[u8] = b"postgresql";
+/// What a handshake must name if no request for TLS came before it.
+pub const POSTGRES_ALPN: &[u8] = b"postgresql";
 
 /// The values of libpq's `sslnegotiation`.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -26,6 +26,6 @@ pub mod transport;
 pub use controllers::Controllers;
 pub use directory::{Directory, NodeEntry, Role};
 pub use mode::ComputeMode;
-pub use node::{Node, NodeOptions, accept_patiently};
+pub use node::{Node, NodeOptions, accept_patiently, listen};
 pub use security::{Principal, Secrets, Token};
 pub use transport::{Dialer, Incoming, Protocol, Receiver, Sender, Stream, channel};

@@ -400,6 +400,11 @@ fn bind(address: SocketAddr, options: &NodeOptions) -> Result<TcpListener> {
             "refusing to listen on {address} without TLS: drop --plaintext, or use loopback"
         )));
     }
+    listen(address)
+}
+
+/// Takes a port, even one that a process has just left, with room for a rush of clients.
+pub fn listen(address: SocketAddr) -> Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     let listener = socket.bind(address).and_then(|()| socket.listen(BACKLOG));

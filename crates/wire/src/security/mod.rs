@@ -11,6 +11,6 @@ mod token;
 
 pub use failed_logins::{fail_login, log_failed_login};
 pub use handshake_queue::{HandshakeQueue, Stranger};
-pub use public_tls::{Identity, PublicTls, PublicTlsOptions};
+pub use public_tls::{Identity, PublicTls, PublicTlsOptions, channel_binding_of};
 pub use secrets::{ClusterSecrets, Rotation, Secrets};
 pub use token::{Principal, Token};

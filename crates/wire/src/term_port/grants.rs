@@ -1,7 +1,7 @@
 //! The keys from which a compute host derives its passes.
 
 use std::collections::{BTreeMap, HashMap};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -93,15 +93,19 @@ impl Grants {
     /// Gets a new grant from `node`. An acceptor of Silt 0.3 gives none.
     pub async fn fetch(&self, dialer: &Dialer, node: NodeName) -> Result<()> {
         let grant = log::Client::new(dialer, node).term_port().await?;
-        let (bound, name) = (grant.bound, dialer.directory().address_of(node)?);
+        let name = dialer.directory().address_of(node)?;
         // A port on `::` takes IPv4 too.
-        let is_served = |address: &SocketAddr| bound.is_ipv6() || address.is_ipv4();
+        let is_served = |address: &SocketAddr| grant.bound.is_ipv6() || address.is_ipv4();
         let address = lookup_host(&name).await?.find(is_served);
         let unserved = || Error::unavailable(format_args!("{name} has no IPv4 address"));
-        let mut address = address.ok_or_else(unserved)?;
-        address.set_port(bound.port());
+        self.insert(node, address.ok_or_else(unserved)?.ip(), grant);
+        Ok(())
+    }
+
+    /// Uses a grant of `node`, which is reached at `address`.
+    pub fn insert(&self, node: NodeName, address: IpAddr, grant: Grant) {
+        let address = SocketAddr::new(address, grant.bound.port());
         self.granted.write().insert(node, (address, grant));
         self.changes.fetch_add(1, SeqCst);
-        Ok(())
     }
 }

@@ -233,8 +233,9 @@ pub fn until_reset(relay: &Stream) -> std::io::Result<impl Future<Output = ()> +
     Ok(async move { drop(socket.ready(Interest::ERROR).await) })
 }
 
-/// It polls, since waiting for the socket would wake this task for each message.
-async fn until_hung_up(socket: &impl AsFd) {
+/// Returns once the peer has closed its side, even with bytes unread. It polls, since waiting for
+/// the socket would wake this task for each message.
+pub async fn until_hung_up(socket: &impl AsFd) {
     const INTERVAL: Duration = Duration::from_secs(1);
     let mut watched = [PollFd::new(socket, PollFlags::RDHUP)];
     while poll(&mut watched, Some(&Timespec::default())) != Ok(1) {

@@ -26,7 +26,7 @@ pub struct Identity {
     config: Arc<ServerConfig>,
     chain: Vec<CertificateDer<'static>>,
     validity: Validity,
-    channel_binding: digest::Digest,
+    channel_binding: Vec<u8>,
 }
 
 impl Identity {
@@ -57,17 +57,10 @@ impl Identity {
                 ),
                 error => Error::invalid(error),
             })?;
-        let hash = binding_hash(&own.signature_algorithm).ok_or_else(|| {
-            Error::invalid(format_args!(
-                "clients cannot bind a login to a certificate whose signature is of the kind {}: \
-                 have it signed with RSA or ECDSA, and SHA-2",
-                own.signature_algorithm.oid
-            ))
-        })?;
         Ok(Self {
             config: Arc::new(config),
             validity: own.tbs_certificate.validity,
-            channel_binding: digest::digest(hash, &chain[0]),
+            channel_binding: channel_binding_of(&chain[0])?,
             chain,
         })
     }
@@ -83,7 +76,7 @@ impl Identity {
 
     /// The `tls-server-end-point` data of RFC 5929.
     pub fn channel_binding(&self) -> &[u8] {
-        self.channel_binding.as_ref()
+        &self.channel_binding
     }
 
     pub(super) fn has_chain_of(&self, other: &Self) -> bool {
@@ -99,6 +92,19 @@ impl Identity {
             "the certificate is valid only from {not_before} to {not_after}"
         )))
     }
+}
+
+/// The `tls-server-end-point` data of RFC 5929 for a server that shows `certificate`.
+pub fn channel_binding_of(certificate: &CertificateDer) -> Result<Vec<u8>> {
+    let signature = Certificate::from_der(certificate).map_err(Error::invalid)?.signature_algorithm;
+    let hash = binding_hash(&signature).ok_or_else(|| {
+        Error::invalid(format_args!(
+            "clients cannot bind a login to a certificate whose signature is of the kind {}: \
+             have it signed with RSA or ECDSA, and SHA-2",
+            signature.oid
+        ))
+    })?;
+    Ok(digest::digest(hash, certificate).as_ref().to_vec())
 }
 
 /// The hash of the certificate's signature, with SHA-256 in place of MD5 and SHA-1 (RFC 5929,

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use silt_base::{Context, Error, Result};
 use tokio::sync::watch;
 
-pub use self::identity::Identity;
+pub use self::identity::{Identity, channel_binding_of};
 use crate::Node;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);

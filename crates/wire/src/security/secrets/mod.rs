@@ -1,6 +1,7 @@
 //! The keys and certificates of a cluster, one file for each role.
 
 mod rotation;
+mod throwaway;
 
 use std::collections::BTreeMap;
 use std::io::Write;

@@ -1,4 +1,4 @@
-//! Reads the start of a session that a host relays, for its cancel key.
+//! Reads the start of a session that is relayed, for its cancel key.
 
 use std::time::Duration;
 
