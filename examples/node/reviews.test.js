@@ -1,5 +1,5 @@
 // Run it on a fork that lasts as long as the tests:
-// silt run demo/main --driver node-postgres -- node --test
+// silt run demo/main -- node --test
 const assert = require("node:assert");
 const { test } = require("node:test");
 const { Client } = require("pg");

@@ -1,6 +1,6 @@
-//! pgbench's TPC-B on Silt, on stock Postgres alone, and on stock Postgres with two synchronous
-//! standbys of which one must answer. The three take turns. Then Silt and the lone server do the
-//! same with selects only, and with connecting.
+//! pgbench's TPC-B on Silt, directly and through a forwarder, on stock Postgres alone, and on stock
+//! Postgres with two synchronous standbys of which one must answer. The four take turns. Then Silt
+//! and one stock server do the same with selects only, and with connecting.
 
 use std::time::{Duration, Instant};
 
@@ -8,6 +8,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use silt_api::CreateTenant;
 use silt_base::{Context, Result};
+use silt_forwarder::Forwarder;
 
 use crate::application::pgbench::{self, Transaction};
 use crate::harness::{
@@ -18,8 +19,13 @@ const ALONE_GOAL: f64 = 0.9;
 const STANDBYS_GOAL: f64 = 1.0;
 /// Lower, since each of Silt's statements also waits for a round that confirms its term.
 const FAR_STANDBYS_GOAL: f64 = 0.7;
-const SELECT_ONLY_GOAL: f64 = 0.9;
+/// Each direct select waits for such a round too.
+const SELECT_ONLY_GOAL: f64 = 0.45;
+/// A forwarder hides that round behind the network's round trip, so these are goals only at a distance.
+const FAR_FORWARDED_GOAL: f64 = 0.9;
+const FAR_FORWARDED_CONNECT_GOAL: f64 = 1.0;
 const CONNECT_GOAL: f64 = 1.2;
+const SIDES: [&str; 3] = ["forwarded", "silt", "stock"];
 const CONNECTIONS_PER_TURN_SECOND: u32 = 10;
 const WARM_UP_SECONDS: u32 = 2;
 const STANDBY_POLL: Duration = Duration::from_millis(10);
@@ -43,7 +49,8 @@ pub struct Options {
     #[arg(long)]
     seed: Option<u64>,
     /// A superuser's URL of a stock Postgres with two synchronous standbys, to use instead of
-    /// local ones. Put them as far from it as the acceptors are from the compute host
+    /// local ones. Put them as far from it as the acceptors are from the compute host. Selects and
+    /// connections are then compared with it too
     #[arg(long, env = "SILT_REPLICATED_URL", hide_env_values = true)]
     replicated_url: Option<String>,
     #[command(flatten)]
@@ -73,7 +80,9 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
             (Some(primary), url)
         }
     };
+    let forwarder = Forwarder::start(&main.url, silt_forwarder::Options::default()).await?;
     let mut servers = [
+        ("forwarded", forwarder.url().to_owned()),
         ("silt", main.url.clone()),
         ("stock", alone.url("postgres")),
         ("standbys", replicated_url),
@@ -81,7 +90,7 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     .map(|(name, url)| Server { name, url, transactions: 0 });
 
     progress(format_args!("loading scale {} three times", options.scale));
-    for server in &servers {
+    for server in &servers[1..] {
         pgbench::initialize(&options.stock, &server.url, options.scale).await?;
     }
     let _standbys = match &primary {
@@ -97,14 +106,22 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
         compare(&mut servers, &options, clients, random, &mut report).await?;
     }
 
-    let urls = [&servers[0].url, &servers[1].url].map(String::as_str);
-    compare_selects(urls, &options, random, &mut report).await?;
+    let [forwarded, silt, stock, standbys] = &mut servers;
+    let stock = if options.is_far() { standbys } else { stock };
+    let urls = [&forwarded.url, &silt.url, &stock.url].map(String::as_str);
+    for &clients in &options.clients {
+        compare_selects(urls, &options, clients, random, &mut report).await?;
+    }
     alone.use_scram().await?;
-    compare_connections(urls, &options, &mut report).await?;
+    compare_connections(&forwarder, [urls[1], urls[2]], &options, &mut report).await?;
+    if let Some(why) = forwarder.statistics().slow_because {
+        progress(format_args!("some forwarded statements took a second round trip: {why}"));
+    }
 
     progress("checking every balance, on a new compute");
     main.stop_compute().await?;
-    for Server { name, url, transactions } in servers {
+    silt.transactions += forwarded.transactions;
+    for Server { name, url, transactions } in servers.into_iter().skip(1) {
         pgbench::check(&Session::connect(&url).await?, transactions).await.context(name)?;
     }
     Ok(report)
@@ -112,7 +129,7 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
 
 /// Lets the servers take turns with one number of clients.
 async fn compare(
-    servers: &mut [Server; 3],
+    servers: &mut [Server; 4],
     options: &Options,
     clients: u32,
     random: &mut SmallRng,
@@ -126,67 +143,97 @@ async fn compare(
             .await?;
     }
     for _ in 0..options.rounds {
-        let seed = random.random();
+        // Two sides share a compute, so with one seed the second would find its pages cached.
         for (server, speeds) in servers.iter_mut().zip(&mut speeds) {
-            speeds.push(server.turn(options, clients, options.seconds, seed).await?);
+            speeds.push(server.turn(options, clients, options.seconds, random.random()).await?);
         }
     }
-    let [silt, stock, standbys] = std::array::from_fn(|side| {
+    let [forwarded, silt, stock, standbys] = std::array::from_fn(|side| {
         report.rounds(&format!("{}_tps_with_{clients}", servers[side].name), &speeds[side])
     });
     report.goal_at_least(format!("over_stock_with_{clients}"), silt / stock, ALONE_GOAL);
-    let goal = if options.replicated_url.is_some() { FAR_STANDBYS_GOAL } else { STANDBYS_GOAL };
+    let goal = if options.is_far() { FAR_STANDBYS_GOAL } else { STANDBYS_GOAL };
     report.goal_at_least(format!("over_standbys_with_{clients}"), silt / standbys, goal);
+    report_forwarded(
+        report,
+        options,
+        format!("over_standbys_with_{clients}"),
+        forwarded / standbys,
+    );
     Ok(())
 }
 
-/// `urls` are Silt's and stock Postgres's. Uses the largest number of clients.
+fn report_forwarded(report: &mut Report, options: &Options, name: String, over_stock: f64) {
+    match options.is_far() {
+        true => report.goal_at_least(format!("forwarded_{name}"), over_stock, FAR_FORWARDED_GOAL),
+        false => report.figure(format!("forwarded_{name}"), over_stock),
+    }
+}
+
+/// `urls` are the forwarder's, Silt's and stock Postgres's.
 async fn compare_selects(
-    urls: [&str; 2],
+    urls: [&str; 3],
     options: &Options,
+    clients: u32,
     random: &mut SmallRng,
     report: &mut Report,
 ) -> Result<()> {
-    let clients = options.clients.iter().copied().max().unwrap_or(1);
     progress(format_args!("selects only, {clients} clients"));
-    let mut speeds = [Vec::new(), Vec::new()];
+    let mut speeds = urls.map(|_| Vec::new());
     for _ in 0..options.rounds {
-        let (seed, kind) = (random.random(), Transaction::SelectOnly);
         for (url, speeds) in urls.iter().zip(&mut speeds) {
+            let (seed, kind) = (random.random(), Transaction::SelectOnly);
             let done =
                 pgbench::run(&options.stock, url, kind, clients, options.seconds, seed).await?;
             speeds.push(done.per_second);
         }
     }
-    let silt = report.rounds(&format!("silt_selects_with_{clients}"), &speeds[0]);
-    let stock = report.rounds(&format!("stock_selects_with_{clients}"), &speeds[1]);
-    report.goal_at_least(
-        format!("selects_over_stock_with_{clients}"),
-        silt / stock,
-        SELECT_ONLY_GOAL,
-    );
+    let [forwarded, silt, stock] = std::array::from_fn(|side| {
+        report.rounds(&format!("{}_selects_with_{clients}", SIDES[side]), &speeds[side])
+    });
+    let name = format!("selects_over_stock_with_{clients}");
+    report.goal_at_least(name.clone(), silt / stock, SELECT_ONLY_GOAL);
+    report_forwarded(report, options, name, forwarded / stock);
     Ok(())
 }
 
-/// Times a connection and `select 1`. Both sides check the password with SCRAM.
+/// Times a connection and `select 1`. Every side checks the password with SCRAM.
 async fn compare_connections(
-    urls: [&str; 2],
+    forwarder: &Forwarder,
+    [silt, stock]: [&str; 2],
     options: &Options,
     report: &mut Report,
 ) -> Result<()> {
-    let mut times = [Vec::new(), Vec::new()];
+    let mut times = SIDES.map(|_| Vec::new());
     for _ in 0..options.rounds * options.seconds * CONNECTIONS_PER_TURN_SECOND {
-        for (url, times) in urls.iter().zip(&mut times) {
+        for (url, times) in [None, Some(silt), Some(stock)].into_iter().zip(&mut times) {
             let started = Instant::now();
-            Session::connect(url).await?.expect("select 1", "1").await?;
+            let session = match url {
+                Some(url) => Session::connect(url).await?,
+                None => Session::connect_through(forwarder).await?,
+            };
+            session.expect("select 1", "1").await?;
             times.push(started.elapsed());
         }
     }
-    let [silt, stock] = times.map(Samples::of_durations);
-    report.goal("connect_over_stock", silt.median() / stock.median(), CONNECT_GOAL);
-    report.distribution("connect_and_select_ms", "silt", silt);
-    report.distribution("connect_and_select_ms", "stock", stock);
+    let times = times.map(Samples::of_durations);
+    let [forwarded, silt, stock] = times.each_ref().map(Samples::median);
+    report.goal("connect_over_stock", silt / stock, CONNECT_GOAL);
+    let (name, over_stock) = ("forwarded_connect_over_stock", forwarded / stock);
+    match options.is_far() {
+        true => report.goal(name, over_stock, FAR_FORWARDED_CONNECT_GOAL),
+        false => report.figure(name, over_stock),
+    }
+    for (side, times) in SIDES.into_iter().zip(times) {
+        report.distribution("connect_and_select_ms", side, times);
+    }
     Ok(())
+}
+
+impl Options {
+    fn is_far(&self) -> bool {
+        self.replicated_url.is_some()
+    }
 }
 
 impl Server {

@@ -1,6 +1,5 @@
 //! The cluster under test, reached through its HTTP API and its gateway like any user's.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -9,8 +8,9 @@ use silt_api::{
     NodeState, StopCompute, UrlQuery,
 };
 use silt_base::{Context, Error, Lsn, Result};
+use silt_forwarder::{Fork, Route};
 
-use super::{Credentials, Insider, LocalNode, Monitors, Session, processes};
+use super::{Credentials, Insider, LocalNode, Monitors, RunsBranch, Session, processes};
 
 const RUN_TTL_SECONDS: u64 = 3600;
 const DELETIONS_AT_ONCE: usize = 16;
@@ -136,26 +136,30 @@ impl Branch {
         self.create(&self.request(name.into(), at)).await
     }
 
-    /// Forks as `silt run` does, or as near to that as the cluster can.
+    /// Forks as `silt run --direct` does, and waits until the fork is confirmed.
     pub async fn fork_to_use(
         &self,
         name: impl Into<String>,
         at: Option<Lsn>,
         is_ordinary: bool,
     ) -> Result<Self> {
-        /// Silt 0.1 refuses the field. A process measures only one cluster.
-        static IS_REFUSED: AtomicBool = AtomicBool::new(false);
+        self.fork_for_a_run(name.into(), at, is_ordinary, Route::Direct).await?.finish().await
+    }
+
+    /// Forks as `silt run` does, by the same code.
+    pub async fn fork_for_a_run(
+        &self,
+        name: String,
+        at: Option<Lsn>,
+        is_ordinary: bool,
+        route: Route,
+    ) -> Result<RunsBranch> {
         let ttl_seconds = (!is_ordinary).then_some(RUN_TTL_SECONDS);
-        let request = CreateBranch { ttl_seconds, ..self.request(name.into(), at) };
-        if !IS_REFUSED.load(Relaxed) {
-            match self.create(&CreateBranch { start: true, ..request.clone() }).await {
-                Err(error) if error.to_string().contains("unknown field `start`") => {
-                    IS_REFUSED.store(true, Relaxed);
-                }
-                outcome => return outcome,
-            }
-        }
-        self.create(&request).await
+        let request = CreateBranch { start: true, ttl_seconds, ..self.request(name, at) };
+        let Fork { branch, direct_url: url, forwarder, confirmation } =
+            Fork::begin(&self.api, &self.tenant, &request, route).await.context("fork")?;
+        let branch = Self { api: self.api.clone(), tenant: branch.tenant, name: branch.name, url };
+        Ok(RunsBranch::of_new_fork(branch, forwarder, confirmation))
     }
 
     fn request(&self, name: String, at: Option<Lsn>) -> CreateBranch {

@@ -3,34 +3,37 @@
 use bytes::Bytes;
 use futures::SinkExt;
 use silt_base::{Error, Result};
+use silt_forwarder::Forwarder;
 use tokio_postgres::tls::MakeTlsConnect;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage, Socket};
+use tokio_postgres_rustls::MakeRustlsConnect;
 
 pub struct Session {
     client: Client,
     url: String,
+    tls: Option<MakeRustlsConnect>,
 }
 
 impl Session {
     pub async fn connect(url: &str) -> Result<Self> {
-        match super::tls::connector() {
-            Some(tls) => Self::connect_with(url, tls).await,
-            None => Self::connect_with(url, NoTls).await,
-        }
+        Self::connect_with(url, super::tls::connector()).await
     }
 
-    async fn connect_with(
-        url: &str,
-        tls: impl MakeTlsConnect<Socket, Stream: Send + 'static>,
-    ) -> Result<Self> {
-        let (client, connection) = tokio_postgres::connect(url, tls).await.map_err(sql_error)?;
-        tokio::spawn(connection);
-        Ok(Self { client, url: url.to_owned() })
+    pub async fn connect_through(forwarder: &Forwarder) -> Result<Self> {
+        Self::connect_with(forwarder.url(), Some(super::tls::connector_for(forwarder)?)).await
+    }
+
+    async fn connect_with(url: &str, tls: Option<MakeRustlsConnect>) -> Result<Self> {
+        let client = match tls.clone() {
+            Some(tls) => open(url, tls).await?,
+            None => open(url, NoTls).await?,
+        };
+        Ok(Self { client, url: url.to_owned(), tls })
     }
 
     /// A second connection to the same database.
     pub async fn another(&self) -> Result<Self> {
-        Self::connect(&self.url).await
+        Self::connect_with(&self.url, self.tls.clone()).await
     }
 
     /// The pages that this database has read into shared buffers since its statistics began.
@@ -101,6 +104,15 @@ impl Session {
             sink.send(Bytes::from(chunk)).await.map_err(sql_error)?;
         }
     }
+}
+
+async fn open(
+    url: &str,
+    tls: impl MakeTlsConnect<Socket, Stream: Send + 'static>,
+) -> Result<Client> {
+    let (client, connection) = tokio_postgres::connect(url, tls).await.map_err(sql_error)?;
+    tokio::spawn(connection);
+    Ok(client)
 }
 
 pub fn sql_error(error: tokio_postgres::Error) -> Error {

@@ -8,6 +8,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use silt_base::{Context, Error, Result};
+use silt_forwarder::Forwarder;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 static CONNECTOR: OnceLock<MakeRustlsConnect> = OnceLock::new();
@@ -23,6 +24,16 @@ pub fn trust(authorities: Option<&Path>) -> Result<()> {
         }
         None => rustls_native_certs::load_native_certs().certs,
     };
+    CONNECTOR.set(trusting(certificates)?).map_err(|_| Error::internal("trusted twice"))
+}
+
+/// libpq asks for TLS unless it is told not to, so a run's sessions pay for it on loopback too.
+pub(super) fn connector_for(forwarder: &Forwarder) -> Result<MakeRustlsConnect> {
+    let authority = CertificateDer::from_pem_slice(forwarder.authority().as_bytes());
+    trusting(vec![authority.map_err(Error::internal)?])
+}
+
+fn trusting(certificates: Vec<CertificateDer>) -> Result<MakeRustlsConnect> {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(certificates);
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
@@ -32,7 +43,7 @@ pub fn trust(authorities: Option<&Path>) -> Result<()> {
         builder.map_err(Error::internal)?.with_root_certificates(roots).with_no_client_auth();
     // A real run is a new process, and pays for a whole handshake.
     config.resumption = Resumption::disabled();
-    CONNECTOR.set(MakeRustlsConnect::new(config)).map_err(|_| Error::internal("trusted twice"))
+    Ok(MakeRustlsConnect::new(config))
 }
 
 pub(super) fn connector() -> Option<MakeRustlsConnect> {

@@ -1,5 +1,13 @@
 //! The command line, one file for each group of commands.
 
+/// Like `eprintln!`, but a reader that has gone costs no command its exit code.
+macro_rules! tell {
+    ($($text:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($text)*);
+    }};
+}
+
 mod arguments;
 mod audit;
 mod bench;
@@ -17,6 +25,7 @@ mod import;
 mod logs;
 mod masking;
 mod node;
+mod proxy;
 mod rescue;
 mod run;
 mod sanitize;
@@ -43,8 +52,8 @@ pub enum Command {
     Down,
     /// Show every node
     Status,
-    /// Check that this machine can run a cluster, by trying one
-    Doctor,
+    /// Check that this machine can run a cluster, by trying one; or its way to a branch
+    Doctor(doctor::Doctor),
     /// Start, stop, drain or remove one node
     #[command(subcommand)]
     Node(node::Command),
@@ -64,6 +73,8 @@ pub enum Command {
     Url(connect::Url),
     /// Open psql on a branch
     Psql(connect::Psql),
+    /// Serve a branch on this machine, with a plain URL and one round trip for each statement
+    Proxy(proxy::Proxy),
     /// Print a branch's last saved position
     Lsn(connect::Position),
     /// Compare the schemas of two branches or moments
@@ -117,7 +128,7 @@ impl Command {
             Self::Up(up) => up.run(context).await?,
             Self::Down => cluster::down(context).await?,
             Self::Status => cluster::status(context).await?,
-            Self::Doctor => doctor::run(context).await?,
+            Self::Doctor(doctor) => doctor.run(context).await?,
             Self::Diff(diff) => return diff.run(context).await,
             Self::Node(command) => command.run(context).await?,
             Self::Upgrade(command) => command.run(context).await?,
@@ -126,6 +137,7 @@ impl Command {
             Self::Branch(command) => command.run(context).await?,
             Self::Url(url) => url.run(context).await?,
             Self::Psql(psql) => psql.run(context).await?,
+            Self::Proxy(proxy) => proxy.run(context).await?,
             Self::Lsn(position) => position.run(context).await?,
             Self::Run(run) => return run.run(context).await,
             Self::Logs(logs) => logs.run(context).await?,

@@ -125,7 +125,7 @@ impl<RoleOptions: clap::Args> Settings<RoleOptions> {
     }
 }
 
-fn allow_many_open_files() -> Result<()> {
+pub fn allow_many_open_files() -> Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(Error::internal)
 }

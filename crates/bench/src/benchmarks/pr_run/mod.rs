@@ -105,6 +105,9 @@ pub struct Options {
     /// Forks have no time to live, unlike those of `silt run`
     #[arg(long)]
     ordinary_branches: bool,
+    /// Runs connect to a gateway, as with `silt run --direct`, and not through a forwarder
+    #[arg(long)]
+    direct: bool,
     /// How long primaries are left to warm up, and then measured without runs, before and after them
     #[arg(long, default_value = "15s", value_parser = parse_duration)]
     quiet: Duration,

@@ -7,6 +7,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use silt_base::Result;
+use silt_forwarder::Route;
 
 use super::Options;
 use super::shape::{Shape, Size, State};
@@ -158,6 +159,7 @@ pub struct PlannedRun {
     pub age: f64,
     /// Its fork is an ordinary branch, not one as `silt run` makes it.
     pub is_ordinary: bool,
+    pub route: Route,
     pub script: Script,
     stand_in_script: Option<Script>,
 }
@@ -250,6 +252,7 @@ impl Drawn<'_> {
             depth,
             age,
             is_ordinary: self.options.ordinary_branches,
+            route: if self.options.direct { Route::Direct } else { Route::Forwarded },
             script,
             stand_in_script,
         })

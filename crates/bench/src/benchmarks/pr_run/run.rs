@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use silt_api::Compute;
 use silt_base::{Error, NodeName, Result};
+use silt_forwarder::Statistics;
 
 use super::plan::PlannedRun;
 use super::tenants::Tenant;
 use crate::application::{Moment, Outcome, Window};
-use crate::harness::{Branch, StepCounts};
+use crate::harness::{Branch, RunsBranch, StepCounts};
 
 /// Writes WAL, and changes no answer.
 const LONE_COMMIT: &str = "update writers set steps = steps where id = 0";
@@ -59,6 +60,8 @@ pub struct Finished {
     pub pages_read: Option<u64>,
     /// As it was after the last test. `None` if a controller could not say.
     pub compute: Option<Compute>,
+    /// The same for its forwarder, unless it connected directly.
+    pub forwarder: Option<Statistics>,
     expected: Expected,
 }
 
@@ -73,11 +76,11 @@ impl Run {
         counts: &mut StepCounts,
     ) -> Result<Finished> {
         let steps = async {
-            let (branch, expected) = self.fork().await?;
+            let (fork, expected) = self.fork().await?;
             counts.end_step("fork", 1).await?;
             let forked = Instant::now();
-            self.trace.lock().forked = Some((forked, branch.clone()));
-            let session = branch.connect().await?;
+            self.trace.lock().forked = Some((forked, fork.branch.clone()));
+            let session = fork.connect().await?;
             let connect_time = forked.elapsed();
             counts.end_step("connect", 1).await?;
             let outcome = self.planned.script.run_timed(&session, counts).await?;
@@ -86,11 +89,12 @@ impl Run {
                 session.text(LONE_COMMIT).await?;
                 counts.end_step("commit", 1).await?;
             }
-            let compute = self.find_compute().await;
+            let (compute, forwarder) = (self.find_compute().await, fork.statistics());
             let outcome = self.planned.script.audit(&session, outcome).await?;
             let is_new = !matches!(self.source, Source::Existing(..));
             let pages_read = Some(session.pages_read().await?).filter(|_| is_new);
             drop(session);
+            let branch = fork.finish().await?;
             counts.skip().await?;
             let dropping = Instant::now();
             branch.delete().await?;
@@ -105,6 +109,7 @@ impl Run {
                 outcome,
                 pages_read,
                 compute,
+                forwarder,
                 expected,
             })
         };
@@ -125,13 +130,14 @@ impl Run {
         compute.ok()
     }
 
-    async fn fork(&self) -> Result<(Branch, Expected)> {
-        let (main, name) = (&self.tenant.main, format!("pr-{}", self.planned.number));
-        let is_ordinary = self.planned.is_ordinary;
+    async fn fork(&self) -> Result<(RunsBranch, Expected)> {
+        let PlannedRun { number, is_ordinary, route, .. } = *self.planned;
+        let fork = async |parent: &Branch, at| {
+            parent.fork_for_a_run(format!("pr-{number}"), at, is_ordinary, route).await
+        };
         Ok(match &self.source {
             Source::Head => {
-                let (branch, window) =
-                    Window::around(main.fork_to_use(name, None, is_ordinary)).await?;
+                let (branch, window) = Window::around(fork(&self.tenant.main, None)).await?;
                 (branch, Expected::Within(window))
             }
             Source::Past => {
@@ -139,15 +145,14 @@ impl Run {
                     let marks = self.tenant.marks.lock();
                     marks[(self.planned.age * marks.len() as f64) as usize]
                 };
-                (
-                    main.fork_to_use(name, Some(position), is_ordinary).await?,
-                    Expected::Within(window),
-                )
+                (fork(&self.tenant.main, Some(position)).await?, Expected::Within(window))
             }
             Source::ForkOf(parent, moment) => {
-                (parent.fork_to_use(name, None, is_ordinary).await?, Expected::Exactly(*moment))
+                (fork(parent, None).await?, Expected::Exactly(*moment))
             }
-            Source::Existing(branch, moment) => (branch.clone(), Expected::Exactly(*moment)),
+            Source::Existing(branch, moment) => {
+                (RunsBranch::reopen(branch.clone(), route).await?, Expected::Exactly(*moment))
+            }
         })
     }
 

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 use silt_base::timing::Timing;
+use silt_forwarder::Waits;
 
 use super::Options;
 use super::plan::Coldness;
@@ -24,6 +25,8 @@ pub fn report(report: &mut Report, options: &Options, judged: &[Judged]) {
         report.distribution("waited_ms", name, of_all(&|it| milliseconds(waited(it).time())));
         report.distribution("waited_times", name, of_all(&|it| waited(it).count as f64));
     }
+
+    report_forwarders(report, judged);
 
     let misses = |_: &Judged, timing: Timing| timing.misses.count as f64;
     let object_requests = |_: &Judged, Timing { opening, misses, .. }| {
@@ -52,6 +55,28 @@ pub fn report(report: &mut Report, options: &Options, judged: &[Judged]) {
         if samples.count() > 0 {
             report.goal(name, samples.p99(), goal);
         }
+    }
+}
+
+fn report_forwarders(report: &mut Report, judged: &[Judged]) {
+    let all = judged.iter().filter_map(|run| run.finished.as_ref()?.forwarder.as_ref());
+    let all = Vec::from_iter(all);
+    if all.is_empty() {
+        return;
+    }
+    let (rounds, fallbacks): (Vec<_>, Vec<_>) =
+        all.iter().map(|it| (it.term_ports, it.fallbacks)).unzip();
+    for (name, waits) in [("forwarder's rounds", rounds), ("fallbacks", fallbacks)] {
+        let of = |measure: fn(&Waits) -> f64| waits.iter().map(measure).collect();
+        report.distribution("waited_ms", name, of(|it| it.micros as f64 / 1e3));
+        report.distribution("waited_times", name, of(|it| it.count as f64));
+    }
+    let slow = Vec::from_iter(all.iter().filter_map(|it| it.slow_because.as_ref()));
+    if let Some(why) = slow.last() {
+        progress(format_args!(
+            "in {} runs, statements took a second round trip: {why}",
+            slow.len()
+        ));
     }
 }
 
@@ -88,5 +113,6 @@ fn describe(run: &Judged) -> Option<serde_json::Value> {
         "run": planned.number, "due_seconds": due, "tenant": planned.tenant, "class": class,
         "excess_ms": excess, "stock_ms": stock, "fork_ms": fork, "connect_ms": connect,
         "migrate_ms": migrate, "tests_ms": tests, "host": host, "timing": run.timing(),
+        "forwarder": finished.forwarder,
     }))
 }

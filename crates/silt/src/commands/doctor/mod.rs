@@ -1,5 +1,6 @@
-//! `silt doctor`: what this machine lacks for a cluster, and how to supply it.
+//! `silt doctor`: what this machine lacks for a cluster or for quick runs, and how to supply it.
 
+mod term_ports;
 mod trial;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use silt_base::{Error, PostgresVersion, Result};
 use silt_postgres::Binaries;
 use silt_sandbox::Protection;
 
+use super::arguments::BranchPath;
 use crate::context::Context;
 use crate::local::LocalCluster;
 
@@ -44,7 +46,23 @@ impl Check {
     }
 }
 
-pub async fn run(context: &Context) -> Result<()> {
+#[derive(clap::Args)]
+pub struct Doctor {
+    /// Check instead that runs from this machine take one round trip for each statement, on a fork of this branch
+    #[arg(value_name = "TENANT/BRANCH")]
+    branch: Option<BranchPath>,
+}
+
+impl Doctor {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        match self.branch {
+            Some(parent) => term_ports::check(context, parent).await,
+            None => check_this_machine(context).await,
+        }
+    }
+}
+
+async fn check_this_machine(context: &Context) -> Result<()> {
     let protection = Protection::probe().await;
     let settings = trial::compute_settings(&context.local_dir);
     let listed = settings.get(OsStr::new(trial::POSTGRES_VARIABLE));

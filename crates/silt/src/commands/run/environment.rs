@@ -7,6 +7,7 @@ use std::process::Command;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use silt_api::{Driver, PostgresUrl};
 use silt_base::{Error, Result};
+use silt_forwarder::Forwarder;
 use tempfile::NamedTempFile;
 
 use super::trust::Trust;
@@ -17,12 +18,14 @@ const FOR_OTHER_SERVERS: [&str; 6] =
     ["PGSERVICEFILE", "PGPASSFILE", "PGSSLCERT", "PGSSLKEY", "PGSSLMODE", "PGCHANNELBINDING"];
 
 const NODE_AUTHORITIES: &str = "NODE_EXTRA_CA_CERTS";
+const LIBPQ_AUTHORITIES: &str = "PGSSLROOTCERT";
 
-/// Aims `command` at `url`, and leaves out every variable of Silt's own. Returns the files that it
-/// will read, which last until they are dropped.
+/// Aims `command` at the fork, through `forwarder` if there is one, and leaves out every variable of
+/// Silt's own. Returns the files that it will read, which last until they are dropped.
 pub fn give_only_the_fork(
     command: &mut Command,
-    url: &str,
+    direct_url: &str,
+    forwarder: Option<&Forwarder>,
     driver: Driver,
     trust: Option<Trust>,
 ) -> Result<Vec<NamedTempFile>> {
@@ -33,21 +36,36 @@ pub fn give_only_the_fork(
     for name in FOR_OTHER_SERVERS {
         command.env_remove(name);
     }
-    let url = PostgresUrl::parse(url)?;
-    let (mut for_node, mut for_others) = (None, None);
-    if let Some(Trust { pem, covers_gateways }) = trust.filter(|_| url.uses_tls()) {
+    let direct = PostgresUrl::parse(direct_url)?;
+    let url = forwarder.map_or(Ok(direct), |forwarder| PostgresUrl::parse(forwarder.url()))?;
+    let trust = trust.filter(|_| direct.uses_tls());
+    let (clusters, forwarders) =
+        (trust.as_ref().map_or("", |it| &it.pem), forwarder.map_or("", Forwarder::authority));
+    let theirs = |name| std::env::var_os(name).and_then(|path| fs::read(path).ok());
+    let mut files = Vec::new();
+    let mut give = |name, parts: [&[u8]; 3]| {
+        let file = public_file(&parts.concat())?;
+        command.env(name, file.path());
+        let path = file.path().to_string_lossy().into_owned();
+        files.push(file);
+        Ok::<_, Error>(path)
+    };
+    if trust.is_some() || forwarder.is_some() {
         // Node.js takes one such file, and itself goes on without one that it cannot read.
-        let theirs = std::env::var_os(NODE_AUTHORITIES).and_then(|path| fs::read(path).ok());
-        let both = public_file(&[pem.as_bytes(), &theirs.unwrap_or_default()].concat())?;
-        command.env(NODE_AUTHORITIES, for_node.insert(both).path());
-        if covers_gateways {
-            command.env("PGSSLROOTCERT", for_others.insert(public_file(pem.as_bytes())?).path());
-        }
+        let theirs = theirs(NODE_AUTHORITIES).unwrap_or_default();
+        give(NODE_AUTHORITIES, [clusters.as_bytes(), forwarders.as_bytes(), &theirs])?;
     }
-    let authority = for_others.as_ref().map(|file| file.path().to_string_lossy());
+    // libpq trusts only this file, for any server, so a forwarder is no reason to name one.
+    let mut authority = None;
+    if trust.as_ref().is_some_and(|it| it.covers_gateways) {
+        authority = Some(give(LIBPQ_AUTHORITIES, [clusters, forwarders, ""].map(str::as_bytes))?);
+    } else if let Some(theirs) = forwarder.and_then(|_| theirs(LIBPQ_AUTHORITIES)) {
+        give(LIBPQ_AUTHORITIES, [forwarders.as_bytes(), &theirs, &[]])?;
+    }
     command.env("DATABASE_URL", url.for_driver(driver, authority.as_deref()));
+    command.env("DATABASE_URL_DIRECT", direct.for_driver(driver, authority.as_deref()));
     aim(command, url, driver);
-    Ok(for_node.into_iter().chain(for_others).collect())
+    Ok(files)
 }
 
 /// Readable even by a command that changes user.

@@ -4,14 +4,6 @@
 //! If this process is killed, a small watcher that it started deletes it. If the machine dies, the
 //! fork's time to live does.
 
-/// Like `eprintln!`, but a reader that has gone does not cost the command its exit code.
-macro_rules! tell {
-    ($($text:tt)*) => {{
-        use std::io::Write as _;
-        let _ = writeln!(std::io::stderr(), $($text)*);
-    }};
-}
-
 mod environment;
 mod failure;
 mod hold;
@@ -25,20 +17,24 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::{ExitCode, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
+use futures::TryFutureExt;
 use futures::future::OptionFuture;
 use rustix::process::{Pid, Signal, kill_process};
 use silt_api::{Client, CreateBranch, Driver, UpdateBranch};
 use silt_base::{Context as _, Error, ErrorKind, Result};
+use silt_forwarder::{Fork, Forwarder, Route};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 
-use self::environment::{give_only_the_fork, hide_own_secrets};
+use self::environment::give_only_the_fork;
+pub use self::environment::hide_own_secrets;
 use self::failure::FailureReport;
 use self::timing::RunTiming;
 use self::trust::Trust;
 use super::arguments::{BranchAt, BranchPath};
 use crate::context::Context;
 use crate::interruption::StopRequests;
+use crate::serve::allow_many_open_files;
 
 /// Long enough that an outage of the controllers does not cost a running command its fork.
 const TIME_TO_LIVE: Duration = Duration::from_secs(3600);
@@ -53,7 +49,8 @@ const SIGNAL_EXIT_BASE: i32 = 128;
 #[command(
     after_help = "The command gets the fork's URL in DATABASE_URL, the same in PGHOST, PGPORT, PGUSER,\n\
                         PGPASSWORD and PGDATABASE, and its name in SILT_BRANCH. It gets no token.\n\
-                        With TLS, PGSSLROOTCERT and NODE_EXTRA_CA_CERTS name the gateways' authority.\n\
+                        That URL is on loopback. Containers and other machines use DATABASE_URL_DIRECT.\n\
+                        With TLS, PGSSLROOTCERT and NODE_EXTRA_CA_CERTS name the authorities to trust.\n\
                         Example: silt run shop/main -- sh -c './migrate && pytest'"
 )]
 pub struct Run {
@@ -62,6 +59,9 @@ pub struct Run {
     /// Who will read DATABASE_URL
     #[arg(long, value_enum, default_value_t)]
     driver: Driver,
+    /// Give the gateways' URL in place of one on loopback; a statement then takes two round trips
+    #[arg(long)]
+    direct: bool,
     /// At the end, print to standard error where the run waited
     #[arg(long)]
     timing: bool,
@@ -78,19 +78,14 @@ impl Run {
     pub async fn run(self, context: &Context) -> Result<ExitCode> {
         let (client, options) = (context.client()?, context.client_options()?);
         let BranchAt { path: parent, at } = self.parent;
-        let branch = format!("run-{:016x}", rand::random::<u64>());
-        let request = CreateBranch {
-            at,
-            start: true,
-            ttl_seconds: Some(TIME_TO_LIVE.as_secs()),
-            ..CreateBranch::fork(&branch, parent.branch)
-        };
-        let fork = BranchPath { tenant: parent.tenant, branch };
+        let request = CreateBranch { at, ..fork_for_a_run(parent.branch) };
+        let fork = BranchPath { tenant: parent.tenant, branch: request.name.clone() };
+        let route = if self.direct { Route::Direct } else { Route::Forwarded };
         let mut watcher = delete_when_this_process_ends(&fork)?;
         hide_own_secrets()?;
         let began = Instant::now();
         let (created, trust) = tokio::join!(
-            client.create_branch(&fork.tenant, &request),
+            Fork::begin(&client, &fork.tenant, &request, route),
             Trust::fetch(&client, &options, &fork.tenant)
         );
         let forked = Instant::now();
@@ -98,15 +93,22 @@ impl Run {
         if !created.as_ref().is_err_and(Error::is_retryable) {
             let _ = watcher.stdin.as_mut().expect("it is piped").write_all(b"\n").await;
         }
-        let url = created.inspect(super::empty_tables::warn)?.url;
+        let Fork { branch, direct_url: url, forwarder, confirmation } = created?;
+        super::empty_tables::warn(&branch);
+        let confirmed = tokio::spawn(confirmation.inspect_err(|error| tell!("error: {error}")));
         // By now the watcher has usually hidden its own copy of the token.
         let _ = watcher.stdout.take().expect("it is piped").read_u8().await;
-        let url = url.ok_or_else(|| Error::unavailable("the cluster has no gateway"))?;
 
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]);
         let trust = trust?;
-        let _files = give_only_the_fork(command.as_std_mut(), &url, self.driver, trust.clone())?;
+        let _files = give_only_the_fork(
+            command.as_std_mut(),
+            &url,
+            forwarder.as_ref(),
+            self.driver,
+            trust.clone(),
+        )?;
         command.env("SILT_BRANCH", fork.to_string());
         interrupts::note_senders()?;
         let mut stop_requests = StopRequests::listen()?;
@@ -122,7 +124,9 @@ impl Run {
         if keep_for.is_some() {
             watcher.kill().await?;
         }
+        let mut is_confirmed = false;
         let finish = async {
+            is_confirmed = matches!(confirmed.await, Ok(Ok(())));
             let compute = self.timing.then(|| client.compute(&fork.tenant, &fork.branch));
             let compute = OptionFuture::from(compute).await;
             if has_failed {
@@ -140,7 +144,9 @@ impl Run {
                 }
             }
             if let Some(compute) = compute {
-                RunTiming { fork: forked - began, command, drop: dropping.elapsed(), compute }
+                let (drop, forwarder) =
+                    (dropping.elapsed(), forwarder.as_ref().map(Forwarder::statistics));
+                RunTiming { fork: forked - began, command, drop, compute, forwarder }
                     .show(context.output);
             }
             Ok::<_, Error>(())
@@ -151,9 +157,19 @@ impl Run {
             _ = stop_requests.next() => tell!("warning: interrupted, so {fork} goes later"),
         }
         let status = status.context(&self.command[0])?;
+        if status.success() && !is_confirmed {
+            return Ok(ExitCode::FAILURE);
+        }
         let code = status.code().or(status.signal().map(|signal| SIGNAL_EXIT_BASE + signal));
         Ok(code.map_or(ExitCode::FAILURE, |code| ExitCode::from(code as u8)))
     }
+}
+
+/// The request for a fork with a name of its own, which starts at once and expires unless renewed.
+pub fn fork_for_a_run(parent: String) -> CreateBranch {
+    let name = format!("run-{:016x}", rand::random::<u64>());
+    let ttl_seconds = Some(TIME_TO_LIVE.as_secs());
+    CreateBranch { start: true, ttl_seconds, ..CreateBranch::fork(name, parent) }
 }
 
 fn delete_when_this_process_ends(fork: &BranchPath) -> Result<Child> {
@@ -193,6 +209,8 @@ async fn supervise(
     stop_requests: &mut StopRequests,
 ) -> Result<ExitStatus> {
     let mut child = command.spawn()?;
+    // For the forwarder's sessions. The command has inherited the limit that it would have had.
+    let _ = allow_many_open_files();
     let renew = async {
         let renewal = UpdateBranch::expire_after(Some(TIME_TO_LIVE.as_secs()));
         loop {

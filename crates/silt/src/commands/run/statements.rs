@@ -41,7 +41,7 @@ pub async fn slowest(url: &str, trust: Option<Trust>) -> Result<Vec<Statement>> 
     let mut psql = Command::new("psql");
     psql.args(["--no-psqlrc", "--quiet", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1"]);
     psql.args(SCRIPT.iter().flat_map(|sql| ["--command", sql]));
-    let _files = give_only_the_fork(psql.as_std_mut(), url, Driver::default(), trust)?;
+    let _files = give_only_the_fork(psql.as_std_mut(), url, None, Driver::default(), trust)?;
     psql.env("PGCLIENTENCODING", "UTF8").stdin(Stdio::null()).kill_on_drop(true);
     let output = timeout(PATIENCE, psql.output()).await.map_err(Error::unavailable)?;
     let output = output.context("run psql")?;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use silt_api::Compute;
 use silt_base::Result;
+use silt_forwarder::{Statistics, Waits};
 
 use crate::output::{Output, table};
 
@@ -14,6 +15,8 @@ pub struct RunTiming {
     pub drop: Duration,
     /// As it was when the command ended.
     pub compute: Result<Compute>,
+    /// `None` with `--direct`.
+    pub forwarder: Option<Statistics>,
 }
 
 impl RunTiming {
@@ -31,6 +34,7 @@ impl RunTiming {
             "command_micros": self.command.as_micros(),
             "drop_micros": self.drop.as_micros(),
             "compute": self.compute.as_ref().ok(),
+            "forwarder": self.forwarder,
         })
     }
 
@@ -46,11 +50,22 @@ impl RunTiming {
                 [format!("  {name}"), milliseconds(waited.time()), count, objects]
             }));
         }
-        rows.push(step("drop", self.drop));
-        let table = table(["WAITED FOR", "MS", "TIMES", "S3 REQUESTS"], rows);
-        match &self.compute {
-            Ok(_) => table,
-            Err(error) => format!("{table}\nThe compute's waits are in its host's log: {error}"),
+        if let Some(Statistics { term_ports, fallbacks, .. }) = &self.forwarder {
+            let row = |name: &str, Waits { count, micros }: Waits| {
+                let time = milliseconds(Duration::from_micros(micros));
+                [format!("  {name}"), time, count.to_string(), "".into()]
+            };
+            rows.push(row("the forwarder's rounds", *term_ports));
+            rows.push(row("its fallbacks on the host", *fallbacks));
         }
+        rows.push(step("drop", self.drop));
+        let mut lines = vec![table(["WAITED FOR", "MS", "TIMES", "S3 REQUESTS"], rows)];
+        if let Err(error) = &self.compute {
+            lines.push(format!("The compute's waits are in its host's log: {error}"));
+        }
+        if let Some(why) = self.forwarder.as_ref().and_then(|it| it.slow_because.as_ref()) {
+            lines.push(format!("Statements took a second round trip, since {why}."));
+        }
+        lines.join("\n")
     }
 }

@@ -214,7 +214,7 @@ async fn a_draining_gateway_outlasts_a_run_that_knows_no_other_and_has_yet_to_co
     })
     .await;
     let dir = shop.cluster.dir();
-    let mut run = shop.cluster.command("run shop/main --driver rails -- sh -c");
+    let mut run = shop.cluster.command("run shop/main --direct --driver rails -- sh -c");
     run.arg("touch building; until [ -e built ]; do sleep 0.1; done; psql -Xc select");
     let drain = async {
         until("it builds", async || dir.join("building").exists()).await;

@@ -85,8 +85,12 @@ async fn every_driver_connects(cluster: Cluster) {
         let mut silt = cluster.command(&format!("url shop/main --driver {driver}"));
         let url = run(silt.env("SILT_CA_FILE", &authority)).await.success();
         assert_eq!(query(&cluster, driver, &url).await.success(), "42", "{url}");
-        let options = format!("--driver {driver}");
-        assert_eq!(query_a_fork(&cluster, driver, &options).await.success(), "42", "{driver}");
+        // Only these have a syntax of their own.
+        let own = format!("--driver {driver}");
+        let forwarded = if ["jdbc", "sqlalchemy-asyncpg"].contains(&driver) { &own } else { "" };
+        for options in [forwarded, &format!("--direct {own}")] {
+            assert_eq!(query_a_fork(&cluster, driver, options).await.success(), "42", "{driver}");
+        }
         urls.push((driver, url));
     }
     urls.retain(|(driver, _)| !["node-postgres", "rails"].contains(driver));
@@ -171,7 +175,7 @@ async fn run_passes_the_authority_to_drivers_that_get_the_default_url() {
     let cluster = cluster_with_tls("").await;
     install_node_postgres(&cluster).await;
     for driver in ["libpq", "node-postgres", "asyncpg", "sqlalchemy"] {
-        assert_eq!(query_a_fork(&cluster, driver, "").await.success(), "42", "{driver}");
+        assert_eq!(query_a_fork(&cluster, driver, "--direct").await.success(), "42", "{driver}");
     }
     let others = cluster.dir().join("others.pem");
     fs::write(&others, "what Node.js trusted before").unwrap();
@@ -200,8 +204,13 @@ async fn every_driver_refuses_a_server_with_another_certificate() {
             let (mut client, _) = listener.accept().await.unwrap();
             let (mut gateway, tls) = (connect_to_gateway(&cluster).await, identity.acceptor());
             tokio::spawn(async move {
-                client.read_exact(&mut [0; TLS_REQUEST.len()]).await?;
-                client.write_all(b"S").await?;
+                // A forwarder begins its handshake without asking.
+                let mut first = [0];
+                client.peek(&mut first).await?;
+                if first[0] == TLS_REQUEST[0] {
+                    client.read_exact(&mut [0; TLS_REQUEST.len()]).await?;
+                    client.write_all(b"S").await?;
+                }
                 tokio::io::copy_bidirectional(&mut tls.accept(client).await?, &mut gateway).await
             });
         }
@@ -216,9 +225,11 @@ async fn every_driver_refuses_a_server_with_another_certificate() {
             assert!(refusal.contains(complaint), "{driver}: {refusal}");
         }
         for driver in ["libpq", "node-postgres", "asyncpg", "sqlalchemy"] {
-            let refusal = query_a_fork(&cluster, driver, "").await.failure();
+            let refusal = query_a_fork(&cluster, driver, "--direct").await.failure();
             assert!(refusal.contains("certificate"), "{driver}: {refusal}");
         }
+        let refusal = query_a_fork(&cluster, "libpq", "").await.failure();
+        assert!(refusal.contains("channel binding check failed"), "the forwarder: {refusal}");
     };
     tokio::select! {
         () = checks => {}

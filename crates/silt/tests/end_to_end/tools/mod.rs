@@ -6,6 +6,7 @@ mod doctor;
 mod documents;
 mod failed_runs;
 mod fleet;
+mod forwarders;
 mod integrations;
 mod local_cluster;
 mod mentions;
