@@ -28,10 +28,16 @@ inputs:
   driver:
     description: Who will read the URL; libpq, node-postgres, asyncpg, sqlalchemy, sqlalchemy-psycopg, sqlalchemy-asyncpg, jdbc or rails
     default: libpq
+  proxy:
+    description: If true, database-url leads to a silt proxy on the runner, which halves a statement's round trips and suits every driver. It needs silt on the PATH
+    default: "false"
 outputs:
   database-url:
     description: The branch's Postgres URL, after create or reset
     value: ${{ steps.branch.outputs.database-url }}
+  database-url-direct:
+    description: The same without the proxy, for containers and other machines
+    value: ${{ steps.branch.outputs.database-url-direct || steps.branch.outputs.database-url }}
   authority-file:
     description: With authority, a file for PGSSLROOTCERT that lasts as long as the job
     value: ${{ steps.branch.outputs.authority-file }}
@@ -47,6 +53,7 @@ runs:
         SILT_TOKEN: ${{ inputs.token }}
         AUTHORITY: ${{ inputs.authority }}
         DRIVER: ${{ inputs.driver }}
+        PROXY: ${{ inputs.proxy }}
         TENANT: ${{ inputs.tenant }}
         BRANCH: ${{ inputs.branch }}
         FROM: ${{ inputs.from }}

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Does what action.yml describes, with only curl and jq.
+# Does what action.yml describes, with only curl and jq, and silt for a proxy.
 set -euo pipefail
 export LC_ALL=C
 
@@ -143,9 +143,25 @@ reset() {
   return 1
 }
 
+# start_proxy URL AUTHORITY_FILE: it gets no token, and the runner ends it with the job.
+start_proxy() {
+  local started url password files
+  command -v silt >/dev/null || { echo "::error::the input 'proxy' needs silt on the PATH"; exit 1; }
+  files=$(mktemp -d "${RUNNER_TEMP:-/tmp}/silt-proxy-XXXXXX")
+  mkfifo "$files/started"
+  SILT_BRANCH_URL=$1 env -u SILT_TOKEN silt proxy --json --driver "${DRIVER:-libpq}" </dev/null >"$files/started" 2>"$files/log" &
+  started=$(sed '/^}/q' "$files/started")
+  [ -n "$started" ] || { echo "::error::silt proxy did not start: $(cat "$files/log")"; exit 1; }
+  url=$(jq -r .url <<<"$started")
+  [[ $url =~ [:=]([0-9a-f]{32}) ]] && password=${BASH_REMATCH[1]}
+  echo "::add-mask::$password"
+  [ -z "$2" ] || jq -r .authority <<<"$started" | tee -a "$2" >>"${2%/*}/node.pem"
+  echo "database-url=$url" >>"$GITHUB_OUTPUT"
+}
+
 # The URL comes from the same reply as the label and the parent, so it cannot be another branch's.
 publish_url() {
-  local url password authority_file=
+  local url password authority_file='' output=database-url
   require_ours
   if [ -n "$FROM" ] && [ "$(parent)" != "$FROM" ]; then
     echo "::error::$TENANT/$name is a fork of $(parent), not of $FROM; reset or delete it"
@@ -156,6 +172,10 @@ publish_url() {
   password=${password##*:}
   echo "::add-mask::$password"
   [ -z "${AUTHORITY:-}" ] || pass_on_authority
+  if [ "${PROXY:-}" = true ]; then
+    start_proxy "$url" "$authority_file"
+    output=database-url-direct
+  fi
   if [ "${DRIVER:-libpq}" != libpq ]; then
     call none GET "$branches/$name/url" --get --data-urlencode "driver=$DRIVER" \
       ${authority_file:+--data-urlencode "authority_file=$authority_file"}
@@ -163,7 +183,7 @@ publish_url() {
     # No other branch has this password.
     [[ $url == *"$password"* ]] || { echo "::error::$TENANT/$name changed meanwhile; try again"; exit 1; }
   fi
-  echo "database-url=$url" >>"$GITHUB_OUTPUT"
+  echo "$output=$url" >>"$GITHUB_OUTPUT"
 }
 
 choose_name
