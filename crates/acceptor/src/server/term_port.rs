@@ -1,11 +1,18 @@
 //! Answers datagrams that ask whether a timeline still follows a term.
 
 use std::collections::HashMap;
+use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
+use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
-use rustix::net::{RecvFlags, SendFlags, Shutdown, recvfrom, sendto, shutdown};
+use parking_lot::Mutex;
+use rustix::net::sockopt::set_socket_reuseport;
+use rustix::net::{
+    AddressFamily, RecvFlags, SendFlags, Shutdown, SocketFlags, SocketType, recvfrom, sendto,
+    shutdown, socket_with,
+};
 use silt_base::scheduling::Slice;
 use silt_base::{ComputeId, Context, Result, planted};
 use silt_wire::Node;
@@ -18,13 +25,17 @@ use crate::metrics::METRICS;
 use crate::store::LogId;
 
 const WINDOW: Duration = Duration::from_millis(100);
-/// For all of a compute's forwarders together, and as many again for its host. It is about a third
-/// of what the port's thread can answer.
+/// For all of a compute's forwarders together, and as many again for its host.
 const QUESTIONS_PER_WINDOW: u32 = 5000;
+/// There is one for every two processors. More would only wait for the store's lock.
+const THREADS_MAX: usize = 8;
 
 pub struct TermPort {
-    socket: UdpSocket,
+    /// One for each thread, all with one address. The kernel gives each asker to one of them, so a
+    /// flood from one address fills one queue.
+    sockets: Vec<UdpSocket>,
     key: PortKey,
+    rates: Mutex<Rates>,
 }
 
 impl TermPort {
@@ -32,40 +43,62 @@ impl TermPort {
     /// may by chance, any other will do, since each grant names it.
     pub fn bind(node: &Node) -> Result<Self> {
         let address = node.bound_address();
-        let socket = UdpSocket::bind(address).or_else(|error| {
+        let first = UdpSocket::bind(address).or_else(|error| {
             tracing::warn!(%error, "cannot listen for UDP on {address}, so the term port is another");
             UdpSocket::bind(SocketAddr::new(address.ip(), 0))
         });
-        let socket = socket.context(format_args!("listen for UDP on {address}"))?;
-        Ok(Self { socket, key: PortKey::new(node.secrets(), node.name()) })
+        let threads = (available_parallelism()?.get() / 2).clamp(1, THREADS_MAX);
+        let sockets = first.and_then(|first| share_port(first, threads));
+        Ok(Self {
+            sockets: sockets.context(format_args!("listen for UDP on {address}"))?,
+            key: PortKey::new(node.secrets(), node.name()),
+            rates: Rates::new(Instant::now()).into(),
+        })
     }
 
     pub fn grant(&self) -> Result<Grant> {
-        Ok(self.key.grant(self.socket.local_addr()?))
+        Ok(self.key.grant(self.sockets[0].local_addr()?))
     }
 }
 
+/// `first` was bound without `SO_REUSEPORT`, so it has joined no other program's sockets.
+fn share_port(first: UdpSocket, count: usize) -> io::Result<Vec<UdpSocket>> {
+    let address = first.local_addr()?;
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    set_socket_reuseport(&first, true)?;
+    let another = |_| {
+        let socket = socket_with(family, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
+        set_socket_reuseport(&socket, true)?;
+        rustix::net::bind(&socket, &address)?;
+        Ok(socket.into())
+    };
+    std::iter::once(Ok(first)).chain((1..count).map(another)).collect()
+}
+
 impl Server {
-    /// Answers on a thread of its own, which sleeps in `recvfrom`, until the node stops.
+    /// Answers on threads of its own, which sleep in `recvfrom`, until the node stops.
     pub fn open_term_port(self: &Arc<Self>) -> Result<()> {
-        let (server, running) = (self.clone(), self.tasks.token());
-        std::thread::Builder::new().name("term-port".into()).spawn(move || {
-            Slice::Short.give_to(None);
-            server.answer_questions();
-            drop((server, running));
-        })?;
         let server = self.clone();
         tokio::spawn(async move {
             server.node.stopping().cancelled().await;
-            // Linux wakes the reader, although it reports that the socket is not connected.
-            let _ = shutdown(&server.term_port.socket, Shutdown::Read);
+            for socket in &server.term_port.sockets {
+                // Linux wakes the reader, although it reports that the socket is not connected.
+                let _ = shutdown(socket, Shutdown::Read);
+            }
         });
+        for index in 0..self.term_port.sockets.len() {
+            let (server, running) = (self.clone(), self.tasks.token());
+            std::thread::Builder::new().name("term-port".into()).spawn(move || {
+                Slice::Short.give_to(None);
+                server.answer_questions(&server.term_port.sockets[index]);
+                drop((server, running));
+            })?;
+        }
         Ok(())
     }
 
-    fn answer_questions(&self) {
-        let TermPort { socket, key } = &self.term_port;
-        let (mut buffer, mut rates) = ([0; DATAGRAM_BYTES_MAX], Rates::new(Instant::now()));
+    fn answer_questions(&self, socket: &UdpSocket) {
+        let (TermPort { key, rates, .. }, mut buffer) = (&self.term_port, [0; DATAGRAM_BYTES_MAX]);
         while !self.node.stopping().is_cancelled() {
             let received = recvfrom(socket, &mut buffer, RecvFlags::empty());
             let Ok((length, _, Some(sender))) = received else { continue };
@@ -78,7 +111,7 @@ impl Server {
                 continue;
             }
             let now = Instant::now();
-            if !rates.admit(&question.scope, now) {
+            if !rates.lock().admit(&question.scope, now) {
                 METRICS.term_questions_limited.inc();
                 continue;
             }
@@ -129,6 +162,21 @@ mod tests {
     use silt_wire::term_port::Subject;
 
     use super::*;
+
+    #[test]
+    fn each_thread_s_socket_gets_some_askers_and_none_gets_a_datagram_twice() {
+        let sockets = share_port(UdpSocket::bind("127.0.0.1:0").unwrap(), 3).unwrap();
+        let askers = [(); 100].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        for asker in &askers {
+            asker.send_to(b"?", sockets[0].local_addr().unwrap()).unwrap();
+        }
+        let received = |socket: &UdpSocket| {
+            socket.set_read_timeout(Some(WINDOW)).unwrap();
+            std::iter::from_fn(|| socket.recv(&mut [0]).ok()).count()
+        };
+        let counts = Vec::from_iter(sockets.iter().map(received));
+        assert!(counts.iter().sum::<usize>() == 100 && !counts.contains(&0), "{counts:?}");
+    }
 
     #[test]
     fn the_sessions_of_one_compute_use_up_neither_its_host_s_rate_nor_another_compute_s() {

@@ -66,6 +66,7 @@ impl Grants {
         let (directory, mut tasks) = (dialer.directory(), HashMap::new());
         loop {
             let nodes = directory.nodes_of(Role::Acceptor).into_iter();
+            let nodes = nodes.filter(|&node| !directory.seems_removed(node));
             let listed = nodes.filter_map(|node| Some((node, directory.address_of(node).ok()?)));
             let listed = Vec::from_iter(listed);
             tasks.retain(|place, _| listed.contains(place));
