@@ -35,4 +35,5 @@ would take about 6 GB of 20, more than a quarter. So a read that lacks the direc
 
 The last row's "before" is somewhat too high. Its query also read the next page, and a block across two chunks counted as two waits although it took one request.
 
-A start no longer compares every layer's id under residency's lock, but only the runs' addresses. Its report of what is on the disk still visits every layer.
+Each start used to visit every layer three times under residency's one lock, which took 12 ms at 2 TB: to compare the lists, to look for what is lacking, and to report. It now compares the runs' addresses,
+and a shard that was found complete stays so until its pins change or the cache loses some pinned chunk. That was not timed. An upload or a merge still visits every layer of its shard.

@@ -36,6 +36,9 @@ impl Residency {
         let mut unfetched = Unfetched::new();
         self.find_stripes(name, &mut unfetched).await?;
         self.fetch(name, &mut unfetched).await?;
+        if let Some(shard) = self.state.lock().shards.get_mut(&name) {
+            shard.count_bytes_on_disk(&self.chunks);
+        }
         for (home, unfetched) in unfetched {
             match Listing::newest(self.chunks.objects(), home).await {
                 Ok(newest) => self.renew(name, home, &unfetched, newest),

@@ -204,13 +204,13 @@ impl Residency {
     }
 
     pub fn of(&self, name: ShardName) -> Option<ShardResidency> {
-        let state = self.state.lock();
-        let shard = state.shards.get(&name)?;
+        let mut state = self.state.lock();
+        let shard = state.shards.get_mut(&name)?;
         let mut report = ShardResidency {
             is_resident: shard.place == Place::Whole,
             bytes: shard.bytes(),
             bytes_kept: shard.kept_bytes,
-            bytes_on_disk: shard.portions().map(|portion| portion.bytes_on_disk()).sum(),
+            bytes_on_disk: shard.count_bytes_on_disk(&self.chunks),
             ..ShardResidency::default()
         };
         for home in shard.members.keys() {
@@ -241,9 +241,10 @@ impl Residency {
         let applies = is_use && state.shards[&name].place != Place::Whole;
         self.admit(state, applies.then_some(name));
         state.unsaved.insert(name);
-        let chore = &state.shards[&name].download;
-        if chore.request() {
-            tokio::spawn(self.clone().download(name, chore.clone()));
+        let shard = &state.shards[&name];
+        let has_work = !shard.is_downloaded(&self.chunks) || !shard.replaced.is_empty();
+        if has_work && shard.download.request() {
+            tokio::spawn(self.clone().download(name, shard.download.clone()));
         }
     }
 

@@ -69,7 +69,7 @@ impl Residency {
         let bytes = fs::read(path).context(path.display())?;
         let (SavedShard { name, is_standby, members }, Details { place, data }) =
             decode(&bytes).context(path.display())?;
-        let mut shard = ActiveShard { place, is_standby, ..ActiveShard::default() };
+        let mut shard = ActiveShard::new(place, is_standby);
         let mut data = data.into_iter();
         for SavedMember { home, last_used, manifest, layers } in members {
             let portions = layers.into_iter().filter_map(|record| {

@@ -82,12 +82,35 @@ pub struct ActiveShard {
     pub is_standby: bool,
     /// What its pins take, with a guess for layers whose directories have not been read.
     pub kept_bytes: u64,
+    /// [`Chunks::pinned_losses`] when all of that was last found on the disk, unless the pins have changed.
+    downloaded_at: Option<u64>,
     /// Layers that another server has replaced, and that may still take room here.
     pub replaced: Vec<Arc<Layer>>,
     pub download: Arc<Chore>,
 }
 
 impl ActiveShard {
+    pub fn new(place: Place, is_standby: bool) -> Self {
+        Self { place, is_standby, ..Self::default() }
+    }
+
+    /// Whether it is known to lack nothing. That spares every start the look at each of its layers.
+    pub fn is_downloaded(&self, chunks: &Chunks) -> bool {
+        self.downloaded_at == Some(chunks.pinned_losses())
+    }
+
+    /// The part of `kept_bytes` that has arrived.
+    pub fn count_bytes_on_disk(&mut self, chunks: &Chunks) -> u64 {
+        if self.is_downloaded(chunks) {
+            return self.kept_bytes;
+        }
+        let losses = chunks.pinned_losses();
+        let bytes = self.portions().map(Portion::bytes_on_disk).sum();
+        let is_all = bytes == self.kept_bytes && !self.portions().any(Portion::awaits_directory);
+        self.downloaded_at = is_all.then_some(losses);
+        bytes
+    }
+
     pub fn bytes(&self) -> u64 {
         self.members.values().map(|member| member.size.all).sum()
     }
@@ -151,6 +174,7 @@ impl ActiveShard {
         }
         portions.iter_mut().zip(levels).for_each(|(portion, kept)| portion.keep(chunks, kept));
         self.kept_bytes = portions.iter().map(|it| it.kept_bytes()).sum();
+        self.downloaded_at = None;
     }
 }
 

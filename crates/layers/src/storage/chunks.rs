@@ -124,6 +124,11 @@ impl Chunks {
         self.disk.table.lock().pinned() * self.chunk_bytes
     }
 
+    /// While this stays the same, every pinned chunk that was on the disk still is.
+    pub fn pinned_losses(&self) -> u64 {
+        self.disk.table.lock().pinned_losses()
+    }
+
     /// The capacity that is left for all other chunks.
     pub fn unpinned_bytes(&self) -> u64 {
         self.capacity_bytes().saturating_sub(self.pinned_bytes())

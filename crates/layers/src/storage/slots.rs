@@ -26,6 +26,8 @@ pub struct Slots {
     queue: VecDeque<u32>,
     /// The pinned chunks, whether they are here yet or not.
     pinned: u64,
+    /// How many chunks have left although they were pinned, as damaged ones do.
+    pinned_losses: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -67,6 +69,10 @@ impl Slots {
 
     pub fn pinned(&self) -> u64 {
         self.pinned
+    }
+
+    pub fn pinned_losses(&self) -> u64 {
+        self.pinned_losses
     }
 
     /// Adds a slot as an earlier process left it.
@@ -208,6 +214,7 @@ impl Slots {
         let layer = self.layers.get_mut(&id).expect("a cached layer is listed");
         layer.by_number[self.slots[slot].number as usize] = NO_SLOT;
         layer.filled -= 1;
+        self.pinned_losses += u64::from(layer.is_pinned(self.slots[slot].number.into()));
         self.drop_if_unused(id);
     }
 

@@ -1,5 +1,10 @@
 //! Shards that keep only their own stripes, or only as much as there is room for.
 
+use std::collections::BTreeMap;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use silt_base::{Change, ClusterVersion, Key, Shard, TenantId};
 use silt_layers::{ShardResidency, Timeline, TimelineName, Tuning};
 
@@ -150,4 +155,64 @@ async fn tenants_that_do_not_fit_get_equal_parts_and_then_stay_as_they_are() {
     assert!(held[..2].iter().all(|it| it.bytes_kept > DISK_BYTES / 5), "{held:?}");
     assert!(node.store.residency_totals().resident_bytes <= DISK_BYTES * 8 / 10);
     assert_eq!(use_all().await, held);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_start_looks_for_lacking_chunks_only_once_one_was_lost() {
+    let keys = Vec::from_iter((0..1000).map(key));
+    let (world, _) = imported(&keys, (20_000, ClusterVersion::LARGE_TENANTS)).await;
+    let node = node_with_disk(&world, 1 << 20);
+    let (timeline, held) = activate(&node, name(1)).await;
+    timeline.make_resident();
+    assert_eq!(tokio::runtime::Handle::current().metrics().num_alive_tasks(), 0);
+
+    let cache = node.directory.path().join("cache");
+    std::fs::write(&cache, vec![0; cache.metadata().unwrap().len() as usize]).unwrap();
+    gets_of_each(&node, &timeline, keys.iter().take(1)).await;
+    let on_disk = || node.store.residency(TenantId(1), Shard::WHOLE).unwrap().bytes_on_disk;
+    assert!(on_disk() < held.bytes);
+    timeline.make_resident();
+    quiesce().await;
+    assert_eq!(on_disk(), held.bytes);
+}
+
+/// Two tenants of two shards share an image and a disk that cannot hold them, while they write and merge.
+#[tokio::test(start_paused = true)]
+async fn whatever_is_written_the_pins_fit_and_what_is_reported_as_kept_arrives() {
+    const DISK_BYTES: u64 = 3 << 20;
+    let keys = Vec::from_iter((0..4 * Shard::STRIPE_BLOCKS).map(key));
+    let (world, _) = imported(&keys, (700_000, ClusterVersion::LARGE_TENANTS)).await;
+    let (node, random) = (node_with_disk(&world, DISK_BYTES), &mut SmallRng::seed_from_u64(1));
+    let mut shards = Vec::new();
+    for (tenant, shard) in
+        [1, 2].into_iter().flat_map(|it| Shard::all(2).map(move |shard| (it, shard)))
+    {
+        let (timeline, _) = activate(&node, TimelineName { shard, ..of_tenant(tenant) }).await;
+        shards.push((node.own(&timeline).await, timeline, BTreeMap::new()));
+    }
+    for round in 0..60 {
+        let (owner, timeline, written) = &mut shards[random.random_range(0..4)];
+        let TimelineName { tenant, shard, .. } = timeline.name();
+        let own = Vec::from_iter(keys.iter().filter(|it| shard.holds(**it)).copied());
+        let chosen = Vec::from_iter(own.choose_multiple(random, 300).copied());
+        append(timeline, chosen.iter().map(|it| Change::Write(*it, page(round)))).await;
+        written.extend(chosen.iter().map(|it| (*it, noise(round, PAGE_BYTES))));
+        owner.upload().await.unwrap();
+        timeline.make_resident();
+        quiesce().await;
+
+        let held = node.store.residency(tenant, shard).unwrap();
+        assert!(held.bytes_kept > 0 && held.bytes_on_disk == held.bytes_kept, "{held:?}");
+        assert_eq!(held.is_resident, held.bytes_kept == held.bytes, "{held:?}");
+        assert!(node.store.residency_totals().resident_bytes <= DISK_BYTES * 8 / 10);
+        for &key in own.choose_multiple(random, 50) {
+            let expected = written.get(&key).cloned().unwrap_or_else(|| first_value(key));
+            assert_eq!(timeline.get(key, timeline.ingested()).await.unwrap().value, Some(expected));
+        }
+    }
+    assert!(node.store.residency_totals().refused_shards > 0);
+    (1..=2).for_each(|it| {
+        Shard::all(2).for_each(|shard| node.store.release_shard(TenantId(it), shard))
+    });
+    assert_eq!(node.store.residency_totals().resident_bytes, 0);
 }
