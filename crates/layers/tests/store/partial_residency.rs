@@ -118,6 +118,8 @@ async fn with_a_quarter_on_the_disk_a_read_makes_at_most_one_request() {
         assert_eq!(node.store.residency(TenantId(1), Shard::WHOLE), Some(held));
         gets_of_each(&node, &node.root(of_tenant(2)).await, keys.iter().step_by(5)).await;
         let (timeline, at, mut waits) = (node.root(name(1)).await, written.ingested(), 0);
+        // The other tenant has left every directory in memory.
+        node.store.limit_memory(0);
         for &key in &updated {
             let before = node.link.faults.lock().gets;
             let expected = written.get(key, at).await.unwrap().value;
