@@ -12,13 +12,12 @@ use silt_base::timing::Waited;
 use silt_base::waits::{self, On, Waits};
 use silt_base::{Result, planted};
 use silt_preload_protocol::{ControlBlock, SESSIONS_MAX, Ticket};
+use silt_wire::protocol::compute::ROUND_AGE_MAX;
 use tokio::sync::Notify;
 
 /// With one, a request would wait for the rest of another's round and then for its own. The limit
 /// bounds what a busy or hostile compute costs the acceptors.
 const ROUNDS_MAX: usize = 2;
-/// Bounds how long a statement that is running at a freeze goes on answering after the thaw.
-const ROUND_NANOS_MAX: u64 = 100_000_000;
 
 /// To a backend this is the same as a clock that stands still.
 fn rounds_never_age() -> bool {
@@ -37,7 +36,7 @@ pub struct ReadIndexBatcher {
 
 impl ReadIndexBatcher {
     pub fn new(control: Arc<ControlBlock>) -> Arc<Self> {
-        let nanos = if rounds_never_age() { u64::MAX } else { ROUND_NANOS_MAX };
+        let nanos = if rounds_never_age() { u64::MAX } else { ROUND_AGE_MAX.as_nanos() as u64 };
         control.round_nanos_max.store(nanos, Relaxed);
         let (wanted, confirmed, tickets, published_waits) = Default::default();
         let batcher = Arc::new(Self { control, wanted, confirmed, tickets, published_waits });

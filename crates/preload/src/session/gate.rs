@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Acquire;
 use rustix::io::{Errno, Result};
 use silt_preload_protocol::{ControlBlock, Request, SessionSlot};
 
-use super::HOST_CHECK_INTERVAL;
+use super::sending::HOST_CHECK_INTERVAL;
 use crate::link::Link;
 
 /// Fails if the session or the compute ends first.
