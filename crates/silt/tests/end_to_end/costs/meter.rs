@@ -158,6 +158,11 @@ impl Monitors {
         waits
     }
 
+    /// The sum of a counter over all nodes.
+    pub async fn total(&self, counter: &str) -> u64 {
+        self.series(counter).await.into_iter().map(|(_, count)| count).sum()
+    }
+
     /// How often `operation` has ended.
     pub async fn ended(&self, operation: &str) -> u64 {
         let series = self.series("silt_operations_total").await.into_iter();

@@ -1,16 +1,21 @@
 //! What a compute answers just after its machine was frozen, clocks included, and it was replaced.
 //!
 //! Its host stays paused while Postgres runs, as before a thawed host hears from an acceptor. Each
-//! test of a refusal fails with `SILT_PLANTED_BUG=answers-go-unconfirmed`.
+//! test of a refusal fails with `SILT_PLANTED_BUG=answers-go-unconfirmed`. Each case has
+//! one session that is direct, and one that passes through a forwarder.
 
+mod forwarded;
 pub(super) mod protocol;
 mod runs;
 
 use std::time::Duration;
 
 use futures::future::join_all;
+use silt_forwarder::{Forwarder, Options};
 use silt_testkit::{Cluster, PATIENCE, Session, until};
 use tokio::time::{sleep, timeout};
+
+use crate::forwarded::start_forwarder;
 
 const READ: &str = "table rows";
 const UPDATE_OF_NONE: &str = "update rows set n = 3 where n = 2";
@@ -22,6 +27,7 @@ const SPIN: &str =
 struct Freeze {
     cluster: Cluster,
     host: String,
+    forwarder: Forwarder,
 }
 
 impl Freeze {
@@ -38,12 +44,23 @@ impl Freeze {
         let objects = "create table rows as select 1 as n; create sequence holder";
         cluster.create_tenant("shop").await.execute(objects).await;
         let host = cluster.api().await.compute("shop", "main").await.unwrap().host.to_string();
-        Self { cluster, host }
+        let forwarder = start_forwarder(&cluster, "shop/main", Options::default()).await;
+        Self { cluster, host, forwarder }
+    }
+
+    /// Each case in turn, with the direct URL and with the forwarder's.
+    async fn on_both_routes<T: Clone>(&self, cases: &[T]) -> Vec<(String, T)> {
+        let urls = [self.cluster.url("shop/main").await, self.forwarder.url().to_owned()];
+        cases.iter().flat_map(|case| urls.clone().map(|url| (url, case.clone()))).collect()
+    }
+
+    async fn session(&self, requests: &[&str]) -> Session {
+        Self::session_at(&self.cluster.url("shop/main").await, requests).await
     }
 
     /// It has the pages for the tests' statements, or it would wait for its host in any case.
-    async fn session(&self, requests: &[&str]) -> Session {
-        let session = self.cluster.connect("shop/main").await;
+    async fn session_at(url: &str, requests: &[&str]) -> Session {
+        let session = Session::connect(url).await;
         for request in [READ, UPDATE_OF_NONE, TRY_LOCK].iter().chain(requests) {
             session.execute(request).await;
         }
@@ -72,12 +89,12 @@ impl Freeze {
 /// Each case has what its session sends before the freeze, and the request that it sends after.
 async fn assert_refused(cases: &[(&[&str], &str)]) {
     let freeze = Freeze::prepare().await;
-    let mut sessions = Vec::new();
-    for (before, _) in cases {
-        sessions.push(freeze.session(before).await);
+    let (cases, mut sessions) = (&freeze.on_both_routes(cases).await, Vec::new());
+    for (url, (before, _)) in cases {
+        sessions.push(Freeze::session_at(url, before).await);
     }
     freeze.take_over().await;
-    let requests = sessions.iter().zip(cases).map(|(session, (_, after))| session.try_rows(after));
+    let requests = sessions.iter().zip(cases).map(|(it, (_, (_, after)))| it.try_rows(after));
     assert_all_ended(cases, freeze.thaw(join_all(requests)).await);
 }
 
@@ -90,16 +107,16 @@ async fn assert_running_requests_refused(settings: &str, requests: &[&str]) {
         and (wait_event is distinct from 'ExecuteGather' \
             or exists (select from pg_locks where not granted))";
     let freeze = Freeze::prepare().await;
-    let mut sessions = Vec::new();
-    for request in requests {
-        sessions
-            .push(freeze.session(&[settings, request, "select pg_advisory_unlock_all()"]).await);
+    let (requests, mut sessions) = (&freeze.on_both_routes(requests).await, Vec::new());
+    for (url, request) in requests {
+        let rehearsal = [settings, request, "select pg_advisory_unlock_all()"];
+        sessions.push(Freeze::session_at(url, &rehearsal).await);
     }
     let observer = freeze.session(&[]).await;
     let holder =
         freeze.session(&["begin isolation level serializable", "select pg_advisory_lock(8)"]).await;
     holder.execute("select setval('holder', txid_current())").await;
-    let answers = sessions.iter().zip(requests).map(|(session, sql)| session.try_rows(sql));
+    let answers = sessions.iter().zip(requests).map(|(session, (_, sql))| session.try_rows(sql));
     let (answers, ()) = tokio::join!(join_all(answers), async {
         // This answer's round is later than those that the requests began with.
         until("all run", async || observer.number(RUNNING).await == requests.len() as i64).await;
@@ -175,7 +192,7 @@ async fn so_does_one_that_waited_for_a_safe_snapshot() {
 #[tokio::test]
 async fn so_does_one_whose_parallel_worker_waited_for_a_lock() {
     const IN_A_WORKER: &str = "set force_parallel_mode = on; \
-        create function wait() returns void parallel safe language plpgsql \
+        create or replace function wait() returns void parallel safe language plpgsql \
         as 'begin perform pg_advisory_lock_shared(8); end'";
     assert_running_requests_refused(IN_A_WORKER, &["select wait()"]).await;
 }
@@ -217,10 +234,16 @@ async fn a_reply_without_data_waits_for_nothing() {
     const CONTROL: [&str; 7] =
         ["begin", "savepoint a", "rollback to a", "release a", "commit", "begin", "rollback"];
     let freeze = Freeze::prepare().await;
-    let session = freeze.session(&CONTROL).await;
+    let sessions = [
+        freeze.session(&CONTROL).await,
+        Freeze::session_at(freeze.forwarder.url(), &CONTROL).await,
+    ];
     freeze.take_over().await;
-    for request in CONTROL {
+    for (session, request) in sessions.iter().flat_map(|it| CONTROL.map(|request| (it, request))) {
         timeout(PATIENCE, session.execute(request)).await.expect(request);
     }
-    freeze.thaw(session.try_rows(READ)).await.unwrap_err();
+    assert_all_ended(
+        &[READ; 2],
+        freeze.thaw(join_all(sessions.iter().map(|it| it.try_rows(READ)))).await,
+    );
 }

@@ -10,6 +10,7 @@ use tokio_postgres::{Config, NoTls};
 
 use super::{Freeze, READ};
 
+#[derive(Clone)]
 struct Case {
     name: &'static str,
     before_freeze: Vec<u8>,
@@ -62,6 +63,7 @@ fn cases() -> Vec<Case> {
         case("copy in", &[copy_in, &frame(b'd', "5\n")], b'G', &[&frame(b'c', "")]),
         case("notice", &[read], b'Z', &[&query("drop table if exists newer")]),
         case("notify", &[read], b'Z', &[&query("notify news")]),
+        // It comes last, or it would hear the rehearsal of the case above.
         case("listen", &[&query("listen news")], b'Z', &[]),
     ]
 }
@@ -129,11 +131,10 @@ async fn nor_does_one_leave_through_a_gateway_on_another_machine() {
 }
 
 async fn assert_no_data_leaves(freeze: Freeze) {
-    let cases = cases();
-    let config = freeze.cluster.url("shop/main").await.parse().unwrap();
+    let cases = freeze.on_both_routes(&cases()).await;
     let mut clients = Vec::new();
-    for case in &cases {
-        let mut client = Client::connect(&config).await;
+    for (url, case) in &cases {
+        let mut client = Client::connect(&url.parse().unwrap()).await;
         // A rehearsal fetches the pages, or it would wait for its host in any case.
         client.begin(case).await;
         client.send(&[case.after_thaw.clone(), query("rollback")].concat()).await;
@@ -144,7 +145,7 @@ async fn assert_no_data_leaves(freeze: Freeze) {
     }
 
     freeze.take_over().await;
-    let answers = clients.iter_mut().zip(&cases).map(|(client, case)| client.finish(case));
+    let answers = clients.iter_mut().zip(&cases).map(|(client, (_, case))| client.finish(case));
     let data = freeze.thaw(join_all(answers)).await.concat();
     assert!(data.is_empty(), "a deposed compute sent {data:?}");
 }

@@ -18,12 +18,12 @@ async fn begin_a_run(cluster: &Cluster) -> Session {
 
 #[tokio::test]
 async fn a_run_s_fork_fails_over_and_answers_nothing_stale() {
-    let Freeze { cluster, .. } = Freeze::prepare().await;
+    let Freeze { cluster, forwarder, .. } = Freeze::prepare().await;
     let session = begin_a_run(&cluster).await;
     let host = cluster.api().await.compute("shop", "run").await.unwrap().host.to_string();
     cluster.lose_touch_with_host(&host).await;
     cluster.connect("shop/run").await.execute("update rows set n = 2").await;
-    Freeze { cluster, host }.thaw(session.try_rows(READ)).await.unwrap_err();
+    Freeze { cluster, host, forwarder }.thaw(session.try_rows(READ)).await.unwrap_err();
 }
 
 #[tokio::test]
