@@ -39,7 +39,7 @@ Only the second is both faster and right. What it gains by itself, in waits one 
 - *The library counts its own waits.* The host cannot know whether a reply needed its round, and a message to say so would cost a wake-up.
 
 **Cost.** [One running statement can finish](../docs/guarantees.md#a-statement-that-is-running-at-a-takeover) on a deposed compute. A statement that commits by itself
-asks for a round that it turns out not to need. One whose triggers run queries, as foreign keys do, asks twice, and waits for the second as it did before. Acceptors still answer
+asked for a round that it turned out not to need, [until later](the-client-asks-the-quorum.md). One whose triggers run queries, as foreign keys do, asks twice, and waits for the second as it did before. Acceptors still answer
 these rounds behind their committer's flushes.
 
 **Tests.** `compute/thaws`, where rounds never age, as under a clock that stands still. No test stops a kernel's clocks.

@@ -45,3 +45,20 @@ The same condition lets a request that comes in several reads use the forwarder'
 **No round for a statement that commits by itself.** A prototype skipped the round once a session's last two requests had committed, which took an insert from 1,386 to 749 µs of the nodes' processor time.
 That misses a session that alternates reads and writes. The backend now looks at the request's first word, and otherwise waits until the executor shows whether the statement changes rows.
 A wrong guess costs only the overlap of the round with planning. A write that commits nothing, such as an update of no row, asks after its work.
+
+**What it gains, in counts.** These are from `silt run --timing` on one machine. The first row was compared with nodes of 0.3. For the others, "before" adds the replies that came behind a `Hold`.
+
+| | Rounds that replies awaited at the compute, before | After |
+|---|---|---|
+| 200 selects and an insert, in two sessions | 202 | 2, for the greetings |
+| 500 TPC-B transactions of one client, and a check | about 2,500 | 4 |
+| 4,800 of them from 16 clients on four rows | about 24,000 | 4,456, since a wait for a lock still needs a new round |
+
+Forty inserts that commit by themselves now ask for no round. After the client's startup packet, a login made ahead waits for the gateway, for the host, for the round that admits it,
+and for a second round beside the backend's start. It waits for no controller.
+
+**What is left.** libpq sends a `Bind` of over 8 kB before its `Execute`. If the backend reads the two apart, the executor has already started, and the reply waits for a new round, as on a direct connection.
+That hit half of such requests at 9 kB. A session that begins while its branch moves to other acceptors gets no pass, and stays an ordinary one.
+
+**Tests.** Each case of `compute/thaws` runs directly and through a forwarder. A forwarder with the planted bug `forwarder-skips-its-round` gets a stale row there after a takeover, a rotation, a reset
+and a deletion, and an honest one gets none. No test stops a kernel's clocks.

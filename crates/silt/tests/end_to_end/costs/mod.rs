@@ -20,7 +20,7 @@ use self::psql::Psql;
 /// both depend on its major version. Blank lines let changes to different rows merge.
 ///
 /// A reply's round passes through the host too, but counts only under `quorum`. One that no reply
-/// needs, as of a statement that commits by itself, is not counted.
+/// needs is not counted here, but in `forwarded/counts.rs`.
 #[rustfmt::skip]
 const COSTS: &[Row] = &[
     //                                       quorum catalog objects node host mailbox
