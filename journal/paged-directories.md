@@ -52,12 +52,35 @@ were in `tmpfs`, where every read takes a hop to another thread.
 | now, new layers | 72,000 to 184,000 | 9 to 19 µs | 1.0 to 1.6 s |
 
 Each is one run, of ten million records for the last two, and the ranges are over its tenths. The format gains the factor of 25 in processor time.
-The four tasks gain what is left: a factor of 2 to 3 after a restart, and of up to 2 later.
+The four tasks were not timed apart. With them ingest kept 2.5 cores busy after a restart, and 1 to 2 later, merges included.
+
+A run of 100 million records, whose history has directories of about 600 MB in 6 to 15 runs, took 63,000 to 132,000 a second, at 13 to 31 µs each.
+**After a restart its first 90,000 took 9.1 s**, since each record then loads a page from most runs. A Bloom filter would not shorten that, as it is cold too.
+Reading the directories of the newest runs ahead, in large pieces, is the next thing to try.
+
+### On a cluster
+
+`scripts/bench-sparse.sh /dev/shm/sparse --size 2TB --turn 24s`, once, on 32 quiet cores, at `f7fe8d47`: one shard, and the files in `tmpfs`. Every answer was right.
+
+| Figure | Before | Now | Goal |
+|---|---|---|---|
+| Ingest of a backlog after a restart, records a second | 3,500 | 61,700 | 50,000 |
+| Updates a second by 64 sessions, until all is ingested | | **9,500** | 50,000 |
+| A fork's first answer beside 7,300 updates a second: p50, p99 | | 59 ms, **799 ms** | p99 250 ms beside 20,000 |
+| The same just after all page servers restart, the worst of three | 24.7 s | **3.7 s** | 2 s |
+| The page server's peak memory | | 1,271 MiB | 2,053 |
+
+The earlier figures are from another machine and a script with the same tenant. The backlog was only 57,000 records.
+
+Ingest no longer limits the sessions: its threads took 0.2 to 0.6 of a core at most, and two thirds of the machine was idle. Each update misses a page, and
+in a run at 192 GiB the sessions waited for that in 98% of the samples. The profile is flat but for waking threads. Why 64 misses at once take 6.7 ms each,
+when a whole query takes 1.3 ms alone, was not found, and neither was the cause of the forks' tail. One suspect is `tmpfs`, which refuses reads without waiting, so
+that each read goes to a blocking thread twice: for the page of blocks, and for the block.
 
 ## Wrong guesses
 
 - The first search built a whole key from five columns at each step, and was 35% of all processor time. Passing over the columns that a page shares mended that.
 - To ask for a cold chain's blocks at once, the walk first guessed from depths where the chain ends. That asked for blocks below a cut. One bit
   for each key, whether the layer has only deltas of it, makes the answer exact.
-- Look-ups on other threads at first were to update the memtable themselves. An aborted task can run on after its caller has given up the lock on appends,
-  and would then put an image in the wrong place. They only read now.
+- Look-ups on other threads were to update the memtable themselves. But an aborted task can run on after its caller has given up the lock on appends,
+  and would then put an image in the wrong place. So they only read.
