@@ -2,6 +2,7 @@
 
 mod asynchronous;
 mod branches;
+mod forwarders;
 mod history;
 mod lane_writer;
 mod log;

@@ -1,9 +1,11 @@
 //! One Postgres connection, and the audits that are made through it.
 
 use std::str::FromStr;
+use std::sync::Arc;
 
 use futures::{SinkExt, TryStreamExt};
 use silt_base::{Error, ErrorKind, Result};
+use silt_forwarder::Forwarder;
 use tokio::task::JoinHandle;
 use tokio_postgres::SimpleQueryMessage;
 use tokio_postgres::error::SqlState;
@@ -37,13 +39,16 @@ pub enum Reach {
 pub struct Session {
     client: tokio_postgres::Client,
     connection: JoinHandle<Result<(), tokio_postgres::Error>>,
+    _forwarder: Option<Arc<Forwarder>>,
 }
 
 impl Session {
     pub async fn connect(world: &World, url: &str) -> Result<Self> {
-        let connected = tokio_postgres::connect(url, world.tls.clone()).await;
-        let (client, connection) = connected.map_err(describe)?;
-        Ok(Self { client, connection: tokio::spawn(connection) })
+        let _forwarder = world.forwarders.for_every_other_session(url).await?;
+        let own = _forwarder.as_ref().map(|it| format!("{}?sslmode=disable", it.url()));
+        let connected = tokio_postgres::connect(own.as_deref().unwrap_or(url), world.tls.clone());
+        let (client, connection) = connected.await.map_err(describe)?;
+        Ok(Self { client, connection: tokio::spawn(connection), _forwarder })
     }
 
     /// The rows of all statements in `sql`.

@@ -15,6 +15,7 @@ use silt_postgres::Binaries;
 use silt_wire::{Role, Secrets};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+use super::forwarders::Forwarders;
 use super::session::Session;
 use super::{Bulk, Target};
 use crate::record::*;
@@ -38,6 +39,7 @@ pub struct Shape {
 pub struct World {
     pub api: silt_api::Client,
     pub tls: MakeRustlsConnect,
+    pub forwarders: Forwarders,
     pub target: Target,
     pub bulk: Bulk,
     pub tenants: Vec<Tenant>,
@@ -85,6 +87,7 @@ impl World {
         let mut world = Self {
             api: target.api()?,
             tls: MakeRustlsConnect::new((*tls).clone()),
+            forwarders: Forwarders::default(),
             target: target.clone(),
             bulk,
             tenants: Vec::new(),
