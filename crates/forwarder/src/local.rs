@@ -96,7 +96,8 @@ async fn authenticate(
 }
 
 async fn run_session(state: &State, Proven { mut client, startup, reply }: Proven) -> Result<()> {
-    let (reply, wants_pass) = (client.encrypt(&reply)?, state.counters.may_reach_term_ports());
+    let reply = client.encrypt(&reply)?;
+    let wants_pass = state.upstream.has_rounds() && state.counters.may_reach_term_ports();
     let begin = pin!(state.upstream.begin(startup, wants_pass));
     match send_during(client.socket(), &reply, begin).await? {
         Ok(session) => {

@@ -23,6 +23,8 @@ pub struct Statistics {
     pub fallbacks: Waits,
     /// If a session has left its rounds to the compute, which takes a second round trip: why.
     pub slow_because: Option<String>,
+    /// Whether the term ports have confirmed no reply since then.
+    pub is_still_slow: bool,
 }
 
 /// Some replies, and how long they were held together.
@@ -40,6 +42,7 @@ pub struct Counters {
     pub term_ports: WaitCounter,
     pub fallbacks: WaitCounter,
     slow_because: Mutex<Option<String>>,
+    is_still_slow: AtomicBool,
     has_heard_term_ports: AtomicBool,
     silent_since: Mutex<Option<Instant>>,
 }
@@ -68,6 +71,7 @@ impl Counters {
             term_ports: self.term_ports.read(),
             fallbacks: self.fallbacks.read(),
             slow_because: self.slow_because.lock().clone(),
+            is_still_slow: self.is_still_slow.load(Relaxed),
         }
     }
 
@@ -80,10 +84,12 @@ impl Counters {
 
     pub fn note_slowness(&self, why: String) {
         *self.slow_because.lock() = Some(why);
+        self.is_still_slow.store(true, Relaxed);
     }
 
     pub fn note_term_ports_heard(&self) {
         self.has_heard_term_ports.store(true, Relaxed);
+        self.is_still_slow.store(false, Relaxed);
     }
 
     pub fn note_term_ports_silent(&self) {

@@ -106,10 +106,6 @@ impl Server {
                 METRICS.term_questions_invalid.inc();
                 continue;
             };
-            // As behind a firewall that only the cluster's own nodes may pass.
-            if question.scope.holder != Holder::Host && planted::is_on("forwarders-are-shut-out") {
-                continue;
-            }
             let now = Instant::now();
             if !rates.lock().admit(&question.scope, now) {
                 METRICS.term_questions_limited.inc();

@@ -15,6 +15,7 @@ use silt_base::{Error, Result};
 use silt_login::forwarding::{Answer, Ask};
 use silt_login::greeting::{Greeting, read_greeting};
 use silt_login::messages::{Message, Startup, encode_cancel, malformed, send};
+use silt_wire::ComputeMode;
 use silt_wire::protocol::compute::{Admission, CancelKey};
 use silt_wire::protocol::control::Login;
 use tokio::io::AsyncReadExt;
@@ -136,6 +137,11 @@ impl Upstream {
 
     pub fn role(&self) -> &str {
         &self.credentials.login.role
+    }
+
+    /// A read-only compute shows one moment, which cannot become stale.
+    pub fn has_rounds(&self) -> bool {
+        self.credentials.login.mode == ComputeMode::Writer
     }
 
     pub fn uses_tls(&self) -> bool {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::json;
 use silt_api::{At, Driver, PostgresUrl, UrlQuery};
 use silt_base::{Error, Result};
-use silt_forwarder::{Forwarder, Options};
+use silt_forwarder::{Forwarder, Options, Statistics};
 use tokio::time::sleep;
 
 use super::arguments::{BranchPath, moment};
@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::interruption::StopRequests;
 use crate::serve::allow_many_open_files;
 
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(
@@ -64,18 +64,23 @@ impl Proxy {
         let url = PostgresUrl::parse(forwarder.url())?.for_driver(self.driver, None);
         context.output.show(&json!({ "url": url, "authority": forwarder.authority() }), &url)?;
 
-        let mut reported = None;
+        let (mut last, mut reported) = (None, None);
         loop {
             tokio::select! {
                 _ = stop_requests.next() => return Ok(()),
                 () = sleep(REPORT_INTERVAL) => {}
             }
-            let why = forwarder.statistics().slow_because;
-            if why != reported {
-                reported = why.inspect(|why| {
-                    tell!("warning: some statements take a second round trip, since {why}");
-                });
+            let Statistics { slow_because, is_still_slow, .. } = forwarder.statistics();
+            let why = slow_because.filter(|_| is_still_slow);
+            // A stall of the acceptors, or of this machine, passes by itself.
+            if why == last && why != reported {
+                match &why {
+                    Some(why) => tell!("warning: statements take a second round trip, since {why}"),
+                    None => tell!("The term ports confirm statements again."),
+                }
+                reported.clone_from(&why);
             }
+            last = why;
         }
     }
 }

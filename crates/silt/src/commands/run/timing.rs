@@ -64,7 +64,7 @@ impl RunTiming {
             lines.push(format!("The compute's waits are in its host's log: {error}"));
         }
         if let Some(why) = self.forwarder.as_ref().and_then(|it| it.slow_because.as_ref()) {
-            lines.push(format!("Statements took a second round trip, since {why}."));
+            lines.push(format!("Some statements took a second round trip, since {why}."));
         }
         lines.join("\n")
     }

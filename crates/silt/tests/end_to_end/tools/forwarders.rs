@@ -220,7 +220,7 @@ async fn a_run_gets_a_plain_url_and_its_selects_wait_for_no_round_of_the_compute
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_run_that_reaches_no_term_port_falls_back_once_and_says_so() {
-    let cluster = Cluster::builder().also_planting("forwarders-are-shut-out").start().await;
+    let cluster = Cluster::builder().also_planting("term-port-is-silent").start().await;
     cluster.silt("tenant create shop").await;
     let silence = "no majority of the term ports answered (UDP: acceptor-";
     until("the host has passes", async || {
