@@ -21,4 +21,14 @@ A stop still fails if the file system itself is full.
 
 **Tests.** `compute/full_scratch.rs`, `a_longer_length_is_growth_too`, `a_compute_whose_limit_leaves_no_room_for_a_dirty_buffer_stops_beyond_that_limit`.
 
-**Open.** A model's review of this fix saw the scratch stay full until a stop. After one large update, other sessions' inserts and a `TRUNCATE` failed; after many small ones, reads did too. No rows were lost.
+**Later.** A model's review of this fix saw the scratch stay full until a stop. After one large update, other sessions' inserts and a `TRUNCATE` failed; after many small ones, reads did too. No rows were lost.
+All growth was held to one limit, whether or not its pages could be evicted. And an update of pages that were in shared buffers made no read at which it could be refused.
+
+- A relation now grows through a few slots above the pages that stay, unless it is unlogged or storage lacked its last page. So does any file under eight pages, which `TRUNCATE` needs.
+- While the scratch is full, a statement that holds a write lock on an unlogged table fails as it starts. That also refuses updates of pages that have their slots already.
+- A changed unlogged page is compared once. Each refusal used to compare all of them again, which took 0.25 s at 14 MiB.
+
+The tests are `an_update_within_saved_pages_fails_alone`, `small_updates_of_saved_pages_fail_before_anybody_else_does` and `a_logged_relation_grows_beside_an_unlogged_one_that_has_filled_the_scratch`.
+
+**Open.** A vacuum, or a scan that prunes, can still take the last room, and then brings the clean stop that `a_vacuum_that_leaves_no_room_for_dirty_buffers_brings_a_clean_stop` shows.
+The cure would be to log such pages when room is short, so that they can be evicted. That needs an order with the relation's drop, and with the record of the first change.

@@ -14,3 +14,8 @@ rejected: it is 160 MiB for each compute, idle or not, and would not help when a
 `a_compute_whose_limit_leaves_no_room_for_a_dirty_buffer_stops_beyond_that_limit`.
 
 **Cost.** Such a compute loses its sessions. It lost its unlogged tables too, until [its end became a clean stop](full-scratch-emptied-unlogged-tables.md). A `--scratch-disk` under 512 MiB gives fewer shared buffers.
+
+**Later.** Another program filled a host's disk for ten seconds, and a compute with dirty buffers lost even its idle sessions. Its limit fell to what it held, and
+any growth then made it give way to itself. Now a limit never falls below what the compute holds plus the room for its buffers, unless it was lower before. That holds no
+disk for an idle compute. And a compute that keeps to its limit gives way only to another. While the file system itself is full, a statement that must write a buffer fails, and no session ends.
+The test is `a_limit_that_falls_leaves_room_for_dirty_buffers_and_no_more`.

@@ -1,6 +1,6 @@
-# A scratch in memory ends a large load
+# A scratch in memory ended a large load
 
-**Open.** Found by `silt bench large --sparse`: with the cluster's files in memory, loads of 40 GiB ended at Postgres's memory limit.
+**Seen.** Found by `silt bench large --sparse`: with the cluster's files in memory, loads of 40 GiB ended at Postgres's memory limit.
 
 | Files | `--compute-memory` | Load | Outcome |
 |---|---|---|---|
@@ -10,6 +10,8 @@
 
 **Cause.** Postgres writes the scratch, so the kernel charges its pages to the compute's control group. It can write those of a disk out, but not those of a tmpfs.
 
-**Not built.** A host could keep such a scratch to a part of `--compute-memory`. That would also refuse unlogged tables and sorts that fit today.
+**Fix.** Such a scratch's target is at most a quarter of `--compute-memory`. A load of 400 MB then passed with 256 MiB.
 
-**Test.** `scripts/open-bugs/scratch_in_memory_ends_a_load.py`.
+**Not built.** Its limit is as before, since a lower one would refuse unlogged tables and sorts that fit today. So a load that outruns eviction for long can still reach the limit on memory.
+
+**Test.** `cached_pages_cost_at_most_a_quarter_of_a_computes_memory`.

@@ -169,11 +169,18 @@ impl Compute {
             let reason = "its share of the disk has no room for its dirty buffers";
             self.sessions.closing.end(Error::unavailable(reason));
         }
+        let control = &self.postmaster.control;
+        let staying = u64::from(control.staying_pages.load(Relaxed)) * PAGE_BYTES as u64;
         let taken = self.disk_bytes();
-        let bounds = self.allotment.lock().resize(taken);
+        let bounds = self.allotment.lock().resize(taken, staying);
         let pages = |bytes| u32::try_from(bytes / PAGE_BYTES as u64).unwrap_or(u32::MAX);
-        self.postmaster.control.scratch_limit.store(pages(bounds.limit), Relaxed);
-        self.postmaster.control.scratch_target.store(pages(bounds.target), Relaxed);
+        control.scratch_limit.store(pages(bounds.limit), Relaxed);
+        control.scratch_target.store(pages(bounds.target), Relaxed);
+        // Forks share the host's cache, and few live long enough to read a page twice.
+        let is_primary =
+            (!self.is_fork || self.is_protected.load(Relaxed)) && self.wal.writer().is_some();
+        let keeps_inherited = is_primary && self.storage.outgrows_page_cache();
+        control.keeps_inherited_pages.store(keeps_inherited.into(), Relaxed);
     }
 
     pub fn info(&self) -> ComputeInfo {

@@ -57,9 +57,10 @@ pub struct Options {
     /// The most local disk that all computes use; never more than 80% of what is free for them
     #[arg(long, env = "SILT_SCRATCH_DISK", value_parser = parse_size)]
     pub scratch_disk: Option<u64>,
-    /// Pages are evicted from the scratch above this size, or above an eighth of its limit
-    #[arg(long, env = "SILT_SCRATCH_TARGET", default_value = "1GiB", value_parser = parse_size)]
-    pub scratch_target: u64,
+    /// The most that one compute keeps of pages that page servers have too; by default, its fair share
+    /// of three quarters of the scratches' disk
+    #[arg(long, env = "SILT_SCRATCH_TARGET", value_parser = parse_size)]
+    pub scratch_target: Option<u64>,
     /// How long a writer keeps its floor, and so holds back the cleanup of history
     #[arg(long, env = "SILT_FLOOR_AGE", default_value = "2m", value_parser = parse_duration)]
     pub floor_age: Duration,

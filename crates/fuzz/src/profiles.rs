@@ -29,6 +29,10 @@ const TINY_COMPUTE: Settings =
     &[("SILT_SHARED_BUFFERS", "1MiB"), ("SILT_SCRATCH_TARGET", "256KiB"), ("SILT_FLOOR_AGE", "1s")];
 const TINY_COMPUTE_EVICTION_TIME: Duration = Duration::from_millis(600);
 
+/// The scratch holds more than Postgres does, so the pages that it keeps on reading are read again.
+const SMALL_SCRATCH: Settings =
+    &[("SILT_SHARED_BUFFERS", "1MiB"), ("SILT_SCRATCH_TARGET", "3MiB"), ("SILT_FLOOR_AGE", "1s")];
+
 /// Pages leave Postgres, but the scratch keeps them, so a fork goes on reading at its fork point.
 const TINY_BUFFERS: Settings = &[("SILT_SHARED_BUFFERS", "1MiB")];
 
@@ -50,9 +54,9 @@ const TINY_STORAGE: Settings = &[
 /// A seed picks one by its remainder, so that consecutive seeds cover all.
 pub const PROFILES: &[Profile] = &[
     Profile {
-        name: "tiny",
+        name: "small-scratch",
         eviction_time: TINY_COMPUTE_EVICTION_TIME,
-        groups: &[TINY_COMPUTE, TINY_HOST_CACHE, TINY_STORAGE],
+        groups: &[SMALL_SCRATCH, TINY_HOST_CACHE],
     },
     // A stale page shows only if the host's cache is large enough to keep it.
     Profile {
@@ -66,6 +70,11 @@ pub const PROFILES: &[Profile] = &[
         groups: &[TINY_BUFFERS, TINY_STORAGE],
     },
     Profile { name: "default", eviction_time: Duration::ZERO, groups: &[] },
+    Profile {
+        name: "tiny",
+        eviction_time: TINY_COMPUTE_EVICTION_TIME,
+        groups: &[TINY_COMPUTE, TINY_HOST_CACHE, TINY_STORAGE],
+    },
 ];
 
 impl Profile {

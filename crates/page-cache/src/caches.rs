@@ -147,7 +147,7 @@ impl PageCaches {
     }
 
     /// Whether so many more pages would evict none.
-    pub(crate) fn has_room_for(&self, pages: u64) -> bool {
+    pub fn has_room_for(&self, pages: u64) -> bool {
         self.budget.used().has_room_for(pages, self.pages_max())
     }
 

@@ -31,6 +31,12 @@ pub enum KnownSizes {
 }
 
 impl Sizes {
+    /// How many pages all relations have together.
+    pub fn pages(&self) -> u64 {
+        let forks = self.0.iter().filter_map(|(key, size)| StoredFork::of_size(*key, size));
+        forks.map(|fork| u64::from(fork.blocks)).sum()
+    }
+
     pub(crate) fn values(&self) -> &[(Key, Bytes)] {
         &self.0
     }

@@ -51,6 +51,9 @@ pub struct Fields {
     pub scratch_limit: AtomicU32,
     /// From the host: evict pages while more than this many could be evicted.
     pub scratch_target: AtomicU32,
+    /// From the host: nonzero if its cache cannot hold the pages that the compute has not changed, so
+    /// that the scratch is to keep those too.
+    pub keeps_inherited_pages: AtomicU32,
     /// From the host: how many seconds a write waits for page servers when the scratch is full.
     pub scratch_patience: AtomicU32,
     /// From the host: how many pages Postgres's shared buffers hold.
@@ -84,6 +87,8 @@ pub struct Fields {
     pub wal_rate: Padded<WalRate>,
     /// From the library: how many pages the scratch file holds.
     pub scratch_pages: Padded<AtomicU32>,
+    /// From the library: how many of those are known to be pages that storage lacks.
+    pub staying_pages: Padded<AtomicU32>,
     pub term: Padded<TermTickets>,
     pub holds: Padded<HoldState>,
     pub sessions: [Padded<SessionSlot>; SESSIONS_MAX],

@@ -56,5 +56,7 @@ pub enum Inherited {
     Doorbell,
 }
 
-/// Only what is used takes memory: about 8 bytes for each page that the compute has written.
-pub const TABLES_BYTES: u64 = 21 << 30;
+/// Only what is used takes memory: [`TABLE_BYTES_PER_PAGE`], and 8 bytes for each evicted page.
+pub const TABLES_BYTES: u64 = 22 << 30;
+/// What each page of the scratch takes of that memory: its slot's record, and its part of a page table.
+pub const TABLE_BYTES_PER_PAGE: u64 = 49;

@@ -44,7 +44,7 @@ use crate::memory::Memory;
 use crate::metrics::METRICS;
 use crate::options::Options;
 use crate::postmaster::{Launcher, Spares, Statistics};
-use crate::scratch_disk::{Bounds, Disk};
+use crate::scratch_disk::{Capacity, Disk};
 use crate::standing::Stage;
 
 const STATISTICS_DIRECTORY: &str = "statistics";
@@ -86,7 +86,6 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
     let spares = Spares::new(launcher, &options);
     let statistics =
         Statistics::open(node.dir().join(STATISTICS_DIRECTORY), options.statistics_disk)?;
-    let ample = Bounds { limit: options.scratch_limit, target: options.scratch_target };
     let dialer = node.dialer().clone();
     let grants = Arc::<Grants>::default();
     let keeping = grants.clone().keep_fresh(dialer.clone());
@@ -101,7 +100,7 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
                 options.page_cache,
                 Memory::of_machine().for_page_indexes(),
             )?,
-            scratch_disk: Disk::new(ample, options.scratch_disk.unwrap_or(u64::MAX)),
+            scratch_disk: Disk::new(Capacity::of(&options, node.dir())),
             options,
             servers: Servers::new(dialer.clone()).with_health(node.health().clone()),
             dialer,

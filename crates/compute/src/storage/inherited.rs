@@ -116,6 +116,11 @@ impl Inherited {
         self.when_set(&self.sizes).await?.as_ref()
     }
 
+    /// The same, without waiting.
+    pub fn sizes_if_ready(&self) -> Option<&Sizes> {
+        self.sizes.get()?.as_ref()
+    }
+
     /// The pages of `keys`, in order. Those that are not cached are read at `floor`.
     pub async fn read(self: &Arc<Self>, keys: &[Key], floor: Lsn) -> Result<Vec<Bytes>> {
         self.read_as(keys, floor, false).await

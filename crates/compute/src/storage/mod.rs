@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use silt_base::{Error, Key, KeyRange, Lsn, Result};
-use silt_page_cache::{PageCaches, key_of};
+use silt_page_cache::{PageCaches, Sizes, key_of};
 use silt_page_client::PageClient;
 use silt_postgres::directory::Snapshot;
 use silt_postgres::legacy::stale_brin;
@@ -47,6 +47,7 @@ pub struct Storage {
     wanted_floor: watch::Sender<Lsn>,
     sequences: Sequences,
     inherited: Arc<Inherited>,
+    caches: Arc<PageCaches>,
     evicted_scans: EvictedScans,
     /// Those of [`Self::pages_fetched`] that the compute had evicted.
     pub pages_refetched: AtomicU64,
@@ -75,6 +76,7 @@ impl Storage {
                 controller_boot,
                 leased,
             ),
+            caches: caches.clone(),
             evicted_scans: EvictedScans::default(),
             client,
             started_at,
@@ -92,6 +94,12 @@ impl Storage {
     /// How many pages were read from page servers for Postgres.
     pub fn pages_fetched(&self) -> u64 {
         self.inherited.pages_fetched.load(Ordering::Relaxed)
+    }
+
+    /// Whether the host's cache would have to evict pages to take what it lacks of this branch.
+    pub fn outgrows_page_cache(&self) -> bool {
+        let pages = self.inherited.sizes_if_ready().map_or(0, Sizes::pages);
+        !self.caches.has_room_for(pages.saturating_sub(self.pages_fetched()).max(1))
     }
 
     /// The first stored files of `directory` that have one of these numbers.

@@ -163,7 +163,7 @@ fn is_wal(file: c_int) -> bool {
 /// A vacuum begins by asking for its table's length, and passes no hook of Postgres's before that.
 fn is_unlogged_in_vacuum(compute: &Compute, file: c_int) -> bool {
     let is_unlogged = |it: &mut Descriptor| match &it.target {
-        Target::Paged(paged) => compute.files.is_unlogged(paged.id),
+        Target::Paged(paged) => compute.files.scratch.lock().is_unlogged(paged.id),
         _ => Ok(false),
     };
     super::unlogged::is_awaited(compute)

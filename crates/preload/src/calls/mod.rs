@@ -36,6 +36,7 @@ macro_rules! libc_function {
     }};
 }
 
+mod background_writer;
 mod contents;
 mod databases;
 mod directories;

@@ -24,6 +24,7 @@ unsafe extern "C" fn on_execution(query: *mut c_void, flags: c_int) {
     if is_change {
         super::pace::before_statement(compute);
         unsafe { super::unlogged::before_write(compute) };
+        unsafe { super::unlogged::admit_change(compute) };
     }
     super::sequences::around_start(compute, is_change, start);
 }
@@ -35,6 +36,10 @@ interpose! { compute;
             return None;
         }
         let wait = libc_function!(epoll_wait(c_int, *mut c_void, c_int, c_int) -> c_int);
+        if statements::is_background_writer() {
+            let wait = |timeout| wait(set, events, count, timeout);
+            return Some(Ok(super::background_writer::evict_during(compute, timeout, wait)));
+        }
         let is_early_check = timeout == 0 && reminder::take_early_check();
         super::process::send_held_replies(compute);
         compute.sessions.note(Event::Sleep);

@@ -19,6 +19,8 @@ use std::ffi::{CStr, c_void};
 use std::sync::Once;
 use std::sync::atomic::Ordering::SeqCst;
 
+use rustix::io::Errno;
+
 use super::COMPUTE;
 use crate::compute::Compute;
 use crate::postgres::unlogged::{self, LockMode, SEQUENCE_CHANGES, SEQUENCE_READS};
@@ -90,6 +92,24 @@ unsafe fn list_relations(compute: &Compute) {
     };
     unsafe { unlogged::scan_relations(add) };
     RELATIONS.with_borrow_mut(|it| it.database = unlogged::database());
+}
+
+/// Fails a statement that would change an unlogged table while the scratch is full. Its pages may be
+/// in shared buffers, and whoever needed one of those buffers next would fail in its place.
+pub unsafe fn admit_change(compute: &Compute) {
+    let scratch = &compute.files.scratch;
+    if compute.control.has_unlogged_relations.load(SeqCst) == 0 || !scratch.is_full() {
+        return;
+    }
+    let (database, mut is_changed) = (unlogged::database(), false);
+    let check = |relation, kind| {
+        is_changed |=
+            kind == b'r' && unlogged::holds_lock(database, relation, LockMode::RowExclusive);
+    };
+    unsafe { unlogged::scan_relations(check) };
+    if is_changed && scratch.wait_for_room_for_unlogged(&compute.files.host) == Err(Errno::NOSPC) {
+        unsafe { unlogged::raise_disk_full() };
+    }
 }
 
 pub unsafe fn before_call(compute: &Compute, function: u32) {

@@ -48,7 +48,8 @@ impl<H> Files<H> {
 
 /// Where a page is, unless storage has had it since the start.
 fn unsaved(locked: &Locked, file: FileId, block: u32) -> Option<PageSource> {
-    Some(match locked.locate(file, block).expect("the file was found under this lock") {
+    Some(match locked.locate_origin(file, block).expect("the file was found under this lock") {
+        Location::Copied { .. } => unreachable!("a copy is no origin"),
         Location::Zeros => PageSource::Zeros,
         Location::InScratch { slot, checksum } => PageSource::Scratch { slot, checksum },
         Location::Evicted(patch) => PageSource::Evicted(patch),

@@ -20,7 +20,7 @@ use rustix::io::{Errno, Result};
 
 pub use self::open_file::OpenFile;
 use crate::host::Host;
-use crate::path::{INIT_FORK_SUFFIX, PagedPath, batch_of};
+use crate::path::{PagedPath, batch_of};
 use crate::scratch::{FileId, Locked, Scratch};
 
 /// Begins the name of an entry that is no file, but records that storage was asked about a batch.
@@ -82,13 +82,6 @@ impl<H: Host> Files<H> {
             (parent == directory && !name.starts_with(MARKER)).then(|| name.to_owned())
         };
         self.scratch.lock().paths().filter_map(name).collect()
-    }
-
-    /// Whether the file is a fork of a relation that has an init fork.
-    pub fn is_unlogged(&self, file: FileId) -> Result<bool> {
-        let locked = self.scratch.lock();
-        let relation = PagedPath::parse(&locked.path(file)?).and_then(|it| it.relation());
-        Ok(relation.is_some_and(|it| locked.find(&format!("{it}{INIT_FORK_SUFFIX}")).is_some()))
     }
 
     /// Locks the tables, once they know whether `path` exists.

@@ -10,7 +10,7 @@ use super::read_ahead::ReadAhead;
 use crate::host::{Host, Page};
 use crate::path::Kind;
 use crate::postgres;
-use crate::scratch::{FileId, Location};
+use crate::scratch::{FileId, Location, Miss};
 
 const PAGE: u64 = PAGE_BYTES as u64;
 
@@ -86,8 +86,9 @@ impl OpenFile {
         }
         let location = files.scratch.locate(self.id, (offset / PAGE) as u32)?;
         let needs_slot = is_copied || !matches!(location, Location::InScratch { .. });
-        if needs_slot && files.is_unlogged(self.id)? && postgres::is_changing_pages() {
-            files.scratch.wait_for_room_to_grow(&files.host, self.id)?;
+        if needs_slot && files.scratch.lock().is_unlogged(self.id)? && postgres::is_changing_pages()
+        {
+            files.scratch.wait_for_room_for_unlogged(&files.host)?;
         }
         Ok(())
     }
@@ -123,8 +124,9 @@ impl OpenFile {
         page: &mut Page,
     ) -> Result<()> {
         self.read_ahead.note_read(block);
+        let write_count = files.scratch.write_count(self.id, block);
         let mut location = files.scratch.locate(self.id, block)?;
-        while let Location::InScratch { slot, checksum } = location {
+        while let Some((slot, checksum)) = location.slot() {
             if files.scratch.read(slot, checksum, page) {
                 return Ok(());
             }
@@ -142,7 +144,10 @@ impl OpenFile {
             page.fill(0);
             return Ok(());
         }
-        self.read_ahead.read(files, self.id, (block, location), wanted, page)
+        self.read_ahead.read(files, self.id, (block, location.clone()), wanted, page)?;
+        let miss = Miss { file: self.id, block, location, write_count };
+        files.scratch.keep(&miss, page, self.read_ahead.is_scan());
+        Ok(())
     }
 }
 

@@ -66,6 +66,10 @@ impl ReadAhead {
         self.next_block = block + 1;
     }
 
+    pub fn is_scan(&self) -> bool {
+        self.streak > PAGES_PER_READ_MAX
+    }
+
     /// How many blocks to ask for, from the one just noted. Inherited pages are prefetched, so a worker
     /// takes only the rest of its chunk. Each request for evicted pages costs a round trip.
     fn batch_blocks(&self, is_inherited: bool) -> u32 {
@@ -114,7 +118,9 @@ impl ReadAhead {
                 match locked.locate(file, next)? {
                     it @ Location::Inherited(_) if is_inherited => batch.push((next, it)),
                     it @ Location::Evicted(_) if !is_inherited => batch.push((next, it)),
-                    _ => break,
+                    _ if is_inherited => break,
+                    // Pages in use stay in the scratch, so those around them may be evicted.
+                    _ => {}
                 }
             }
         }

@@ -1,5 +1,7 @@
 //! Random histories of one file, against a model that is a plain vector of bytes.
 
+mod caching;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::fs::File;
@@ -35,6 +37,8 @@ struct ModelHost {
     pages_copied: Cell<u32>,
     /// For this many calls, it answers only offers of pages that it keeps.
     ingest_lag: Cell<u32>,
+    /// What another process does while the answer to the next read of evicted pages is on its way.
+    during_read: Cell<Option<Box<dyn FnOnce()>>>,
     keeps: fn(&Candidate) -> bool,
     control: &'static ControlBlock,
 }
@@ -89,6 +93,7 @@ impl Host for ModelHost {
             *page = self.stored.borrow()[block];
             page[..patch.bytes.len()].copy_from_slice(&patch.bytes);
         }
+        self.during_read.take().into_iter().for_each(|work| work());
         Ok(blocks.len())
     }
 
@@ -140,6 +145,7 @@ fn files(keeps: fn(&Candidate) -> bool) -> Files<ModelHost> {
             offers,
             verdicts,
             ingest_lag,
+            during_read: None.into(),
             keeps,
             control,
         },
@@ -167,6 +173,8 @@ enum Step {
     Hint(Vec<usize>),
     Truncate(usize),
     Recreate,
+    /// The host sets a target, and says whether inherited pages are kept.
+    Retarget(u32, bool),
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -178,6 +186,7 @@ fn step() -> impl Strategy<Value = Step> {
         20 => (0..2usize, 0..150usize, 1..40usize).prop_map(|(process, first, pages)| Step::Scan { process, first, pages }),
         3 => place(180).prop_map(Step::Truncate),
         10 => prop::collection::vec(0..150usize, 1..40).prop_map(Step::Hint),
+        3 => (0..LIMIT, any::<bool>()).prop_map(|(target, keeps)| Step::Retarget(target, keeps)),
         1 => Just(Step::Recreate),
     ]
 }
@@ -213,6 +222,10 @@ proptest! {
                 Step::Truncate(length) => {
                     processes[0].truncate(&files, length as u64).unwrap();
                     model.resize(length, 0);
+                }
+                Step::Retarget(target, keeps) => {
+                    files.host.control.scratch_target.store(target, Relaxed);
+                    files.host.control.keeps_inherited_pages.store(keeps.into(), Relaxed);
                 }
                 Step::Recreate => {
                     files.remove(&PagedPath::parse(PATH).unwrap()).unwrap();

@@ -100,6 +100,22 @@ pub unsafe fn terminate() {
     unsafe { raise(FATAL, ADMIN_SHUTDOWN, c"the session was closed before it could commit") };
 }
 
+pub fn is_background_writer() -> bool {
+    /// More than any version has. Their numbers differ, and their names do not.
+    const BACKEND_TYPES: c_int = 32;
+    static FOUND: OnceLock<(usize, Option<c_int>)> = OnceLock::new();
+    // SAFETY: these are their types in `miscadmin.h`. The function has a constant name for any number.
+    unsafe {
+        let name =
+            |kind| CStr::from_ptr(call!(c"GetBackendTypeDesc"(kind => c_int) -> *const c_char));
+        let (own, wanted) = *FOUND.get_or_init(|| {
+            let wanted = (0..BACKEND_TYPES).find(|&kind| name(kind) == c"background writer");
+            (variable::<c_int>(c"MyBackendType") as usize, wanted)
+        });
+        wanted == Some((own as *const c_int).read())
+    }
+}
+
 pub fn is_parallel_worker() -> bool {
     static ADDRESS: OnceLock<Option<usize>> = OnceLock::new();
     let address = ADDRESS.get_or_init(|| symbol(c"ParallelWorkerNumber").map(|it| it as usize));

@@ -99,6 +99,17 @@ pub unsafe fn is_unlogged_sequence(relation: u32) -> bool {
     }
 }
 
+/// # Safety
+/// Only where Postgres allows an error. It leaves by `longjmp`.
+pub unsafe fn raise_disk_full() {
+    const ERROR: c_int = 21;
+    /// SQLSTATE 53100, at six bits a character.
+    const DISK_FULL: c_int = 5 | 3 << 6 | 1 << 12;
+    let text = c"could not change an unlogged table: No space left on device";
+    // SAFETY: as for this function.
+    unsafe { super::raise(ERROR, DISK_FULL, text) };
+}
+
 /// This process's database, or zero.
 pub fn database() -> u32 {
     // SAFETY: this is its type in `miscadmin.h`.

@@ -1,130 +1,115 @@
-//! Keeps the scratch within its limit.
+//! Keeps the scratch at its target.
 //!
-//! Whichever process reads or writes offers the oldest pages to the host, which compares each with
-//! storage's copy, and applies the answers that have come meanwhile. It waits for one only when the
-//! scratch is full. No transaction pins a page: what the WAL lacks is kept as a patch.
+//! The pages that were used longest ago go first. A copy is simply dropped. A written page is offered
+//! to the host, which compares it with storage's. Whichever process reads or writes does that, and
+//! applies the answers that have come meanwhile. No transaction pins a page: what the WAL lacks is
+//! kept as a patch.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use rustix::io::{Errno, Result};
-use silt_preload_protocol::{CANDIDATES_MAX, Candidate, Outcome, Patch, Verdict, monotonic_nanos};
+use silt_preload_protocol::{CANDIDATES_MAX, Candidate, Outcome, Patch, Verdict};
 
-use super::page_table::{BLOCKS_MAX, Entry, PatchPlace};
+use super::page_table::{Entry, PatchPlace};
 use super::slots::List;
-use super::{FileId, Location, Locked, Scratch};
+use super::{Locked, Scratch};
 use crate::host::Host;
-use crate::path::Kind;
-use crate::postgres;
+use crate::path;
 
 /// Enough to keep page servers busy across a round trip.
 const OFFERED_MAX: u32 = 8 * CANDIDATES_MAX as u32;
 /// Of each offer, this many are pages that had to be kept before: their WAL may have come since.
 const SECOND_LOOKS: usize = CANDIDATES_MAX / 8;
-/// Another process may take the answer that this one waits for.
-const ANSWER_PATIENCE: Duration = Duration::from_millis(5);
-/// Long enough for a statement that has failed to give back its room.
-const STUCK_PATIENCE: Duration = Duration::from_secs(3);
+/// A scratch that keeps its size uses its free slots again at once. More go back to the file system.
+const FREE_SLOTS_MAX: u32 = 2 * OFFERED_MAX;
+/// How long a step in the background waits for the host's answer.
+const BACKGROUND_PATIENCE: Duration = Duration::from_millis(50);
 
 impl Scratch {
     /// Does what eviction needs done now, without waiting.
     pub fn evict_in_passing(&self, host: &impl Host) {
-        if self.slots.length(List::Offered) > 0
-            && let Some(outcomes) = host.outcomes(Duration::ZERO)
-        {
-            self.apply(outcomes);
+        if self.slots.length(List::Offered) > 0 {
+            self.take_outcomes(host, Duration::ZERO);
         }
-        let (limit, target) = (&self.control.scratch_limit, &self.control.scratch_target);
-        let is_crowded = self.slots.used() > limit.load(Relaxed) / 4 * 3;
-        let target = target.load(Relaxed);
-        let batch = target.clamp(1, CANDIDATES_MAX as u32);
-        if self.slots.length(List::Evictable) >= batch + if is_crowded { 0 } else { target } {
-            self.offer(host, SECOND_LOOKS);
+        self.evict_batch(host);
+    }
+
+    /// One step towards the target, for a process that has nothing else to do. Without it, an idle
+    /// compute would keep room that the host wants back. Returns whether there was anything to do.
+    pub fn evict_in_background(&self, host: &impl Host) -> bool {
+        if self.evict_batch(host) {
+            return true;
+        } else if self.slots.length(List::Offered) > 0 {
+            self.take_outcomes(host, BACKGROUND_PATIENCE);
+            return true;
         }
+        let locked = self.lock();
+        let wanted = FREE_SLOTS_MAX.min(self.target() / 4);
+        let surplus = self.slots.length(List::Free).saturating_sub(wanted);
+        let next = |_| {
+            let slot = self.slots.first(&locked.guard, List::Free);
+            slot.inspect(|&slot| locked.move_slot(slot, List::Detached))
+        };
+        let slots = Vec::from_iter((0..surplus.min(OFFERED_MAX)).map_while(next));
+        drop(locked);
+        self.release(slots, 1);
+        surplus > 0
     }
 
-    /// A detached slot for a write of this page.
-    pub(super) fn take_slot(
-        &self,
-        host: &impl Host,
-        file: FileId,
-        kind: Kind,
-        block: u32,
-    ) -> Result<u32> {
-        self.wait_for_room(host, (file, kind), block, |locked, limit| {
-            self.slots.allocate(&locked.guard, limit)
-        })
+    /// Whether it takes enough of the disk for the host to miss.
+    pub fn is_large(&self) -> bool {
+        self.slots.used() + self.slots.length(List::Free) > FREE_SLOTS_MAX
     }
 
-    /// Whether a relation's growth would have to wait for room. Takes no lock.
-    pub fn is_full(&self) -> bool {
-        let limit = self.control.scratch_limit.load(Relaxed);
-        self.slots.used() >= limit_for_buffers(limit) - self.room_for_buffers(limit)
+    pub(super) fn target(&self) -> u32 {
+        self.control.scratch_target.load(Relaxed)
     }
 
-    /// Call it before Postgres fills buffers that will each need a new slot.
-    pub fn wait_for_room_to_grow(&self, host: &impl Host, file: FileId) -> Result<()> {
-        let has_room = |_: &Locked, limit| (self.slots.used() < limit).then_some(());
-        self.wait_for_room(host, (file, Kind::Logged), BLOCKS_MAX, has_room)
+    /// How many pages go together.
+    pub(super) fn batch(&self) -> u32 {
+        self.target().clamp(1, CANDIDATES_MAX as u32)
     }
 
-    /// A quarter more lets logged pages pass through beside buffers that must all stay.
-    fn room_for_buffers(&self, limit: u32) -> u32 {
-        (self.control.shared_buffers.load(Relaxed) / 4 * 5).min(limit / 3)
+    /// The pages that count against the target.
+    pub(super) fn droppable(&self) -> u32 {
+        self.slots.length(List::Evictable) + self.slots.length(List::Copies)
     }
 
-    /// Calls `take` under the lock, with the number of slots that may be in use after a write of
-    /// this page, until it succeeds. Meanwhile it evicts. It fails if the pages that cannot be
-    /// evicted are too many by themselves, if page servers stay silent, or if it is cancelled.
-    ///
-    /// Growth leaves room for dirty buffers, but the limit can fall afterwards, and pruning changes
-    /// pages unasked. Postgres can then neither read nor drop anything, so it needs a clean stop.
-    /// The buffers pass the limit in that stop, and wherever an error would be a PANIC.
-    fn wait_for_room<T>(
-        &self,
-        host: &impl Host,
-        (file, kind): (FileId, Kind),
-        block: u32,
-        take: impl Fn(&Locked, u32) -> Option<T>,
-    ) -> Result<T> {
-        let mut wait = None;
-        loop {
-            let locked = self.lock();
-            let whole = self.control.scratch_limit.load(Relaxed);
-            let limit = locked.limit_for(whole, file, kind, block)?;
-            if let Some(taken) = take(&locked, limit) {
-                if limit <= limit_for_buffers(whole) {
-                    self.state.stuck_since.set(0);
-                }
-                return Ok(taken);
-            }
-            let is_buffer = limit >= limit_for_buffers(whole);
-            let is_shutdown = is_buffer && self.control.is_stopping.load(Relaxed) != 0;
-            let wait = wait.get_or_insert_with(|| Wait::begin(&locked));
-            let is_hopeless = wait.staying(self) >= limit;
-            if is_hopeless && is_buffer && locked.note_stuck() > STUCK_PATIENCE {
-                self.control.needs_stop.store(1, Relaxed);
-            }
-            let has_given_up = is_shutdown && self.state.is_overdrawn.get() != 0;
-            if is_hopeless || has_given_up || wait.is_out_of_patience(self) {
-                self.state.is_overdrawn.update(|it| it | u32::from(is_shutdown));
-                let must_succeed = is_shutdown || is_buffer && postgres::is_in_critical_section();
-                return must_succeed.then(|| take(&locked, u32::MAX)).flatten().ok_or(Errno::NOSPC);
-            }
-            drop(locked);
-            // Postgres can write an SLRU after it has committed, where an error is a PANIC.
-            if kind != Kind::Auxiliary && postgres::is_cancelled(wait.began) {
-                return Err(Errno::CANCELED);
-            }
-            while self.offer(host, wait.second_looks_left(self).min(CANDIDATES_MAX / 2)) {}
-            if let Some(outcomes) = host.outcomes(ANSWER_PATIENCE) {
-                self.apply(outcomes);
-            }
+    /// Drops or offers one batch, if there is one too many. Returns whether it did.
+    fn evict_batch(&self, host: &impl Host) -> bool {
+        let target = if self.slots.used() > self.crowded_above() { 0 } else { self.target() };
+        let excess = self.droppable().saturating_sub(target);
+        if excess < self.batch() {
+            return false;
         }
+        // Written pages go only as fast as page servers answer.
+        let is_urgent = target == 0 || excess > target / 8 + OFFERED_MAX;
+        self.drop_copies(false)
+            || self.offer(host, SECOND_LOOKS)
+            || is_urgent && self.drop_copies(true)
+    }
+
+    /// Drops up to a batch of copies. Unless `is_urgent`, only those that are older than every
+    /// evictable page. Returns whether there were any.
+    pub(super) fn drop_copies(&self, is_urgent: bool) -> bool {
+        let locked = self.lock();
+        let oldest = |list| self.slots.oldest_use(&locked.guard, list).unwrap_or(u64::MAX);
+        let next = |_| {
+            let is_due = is_urgent || oldest(List::Copies) < oldest(List::Evictable);
+            is_due.then(|| locked.drop_oldest_copy())?
+        };
+        let dropped = Vec::from_iter((0..self.batch()).map_while(next));
+        let has_dropped = !dropped.is_empty();
+        self.finish_eviction(locked, dropped);
+        has_dropped
+    }
+
+    pub(super) fn take_outcomes(&self, host: &impl Host, patience: Duration) {
+        host.outcomes(patience).into_iter().for_each(|outcomes| self.apply(outcomes));
     }
 
     /// Offers one list, with up to `second_looks` kept pages in it. Returns whether it did.
-    fn offer(&self, host: &impl Host, second_looks: usize) -> bool {
+    pub(super) fn offer(&self, host: &impl Host, second_looks: usize) -> bool {
         if self.slots.length(List::Offered) >= OFFERED_MAX {
             return false;
         }
@@ -159,86 +144,18 @@ impl Scratch {
                 evicted.extend((list == List::Detached).then_some(slot));
             }
         }
-        self.state.evicted.update(|count| count + evicted.len() as u64);
+        self.finish_eviction(locked, evicted);
+    }
+
+    fn finish_eviction(&self, locked: Locked, detached: Vec<u32>) {
+        self.state.evicted.update(|count| count + detached.len() as u64);
         drop(locked);
-        // A scratch that keeps its size uses its free slots again at once.
-        let is_shrinking = self.slots.length(List::Free) > 2 * OFFERED_MAX;
-        self.release(evicted, if is_shrinking { 1 } else { usize::MAX });
-    }
-}
-
-/// How many slots may be in use after the write of a relation's dirty buffer. Whatever makes a
-/// relation or temporary data longer gets fewer.
-fn limit_for_buffers(limit: u32) -> u32 {
-    limit - limit / 32
-}
-
-/// One write's wait for room.
-struct Wait {
-    began: Instant,
-    /// The count of second looks at which each page that was kept before the wait has had one.
-    all_looked_at: u64,
-    /// The count of evicted pages, and when it last rose.
-    evicted: (u64, Instant),
-}
-
-impl Wait {
-    fn begin(&Locked { scratch, .. }: &Locked) -> Self {
-        let kept = u64::from(scratch.slots.length(List::Kept));
-        Self {
-            began: Instant::now(),
-            all_looked_at: scratch.state.second_looks.get() + kept,
-            evicted: (scratch.state.evicted.get(), Instant::now()),
-        }
-    }
-
-    fn second_looks_left(&self, scratch: &Scratch) -> usize {
-        self.all_looked_at.saturating_sub(scratch.state.second_looks.get()) as usize
-    }
-
-    /// How many pages cannot go. Evictions alone are no reason to go on waiting: other processes may
-    /// keep writing pages that can.
-    fn staying(&self, scratch: &Scratch) -> u32 {
-        let is_kept_for_good = self.second_looks_left(scratch) == 0;
-        let kept = if is_kept_for_good { scratch.slots.length(List::Kept) } else { 0 };
-        scratch.slots.length(List::Resident) + kept
-    }
-
-    fn is_out_of_patience(&mut self, scratch: &Scratch) -> bool {
-        if scratch.state.evicted.get() != self.evicted.0 {
-            self.evicted = (scratch.state.evicted.get(), Instant::now());
-        }
-        let patience = Duration::from_secs(scratch.control.scratch_patience.load(Relaxed).into());
-        self.evicted.1.elapsed() > patience
+        let is_shrinking = self.slots.length(List::Free) >= FREE_SLOTS_MAX;
+        self.release(detached, if is_shrinking { 1 } else { usize::MAX });
     }
 }
 
 impl Locked<'_> {
-    /// How many slots may be in use after a write of this page.
-    ///
-    /// Postgres cannot read a page while it cannot write a dirty buffer, so whatever makes a file
-    /// longer must leave room for all of those. Beyond that, temporary data cannot take the room
-    /// that relations need to go on, and only commits and the rewriting of a page can take the last.
-    fn limit_for(&self, limit: u32, file: FileId, kind: Kind, block: u32) -> Result<u32> {
-        let for_buffers = self.scratch.room_for_buffers(limit);
-        let is_rewritten = matches!(self.locate(file, block)?, Location::InScratch { .. });
-        let reserve = match kind {
-            _ if is_rewritten => 0,
-            Kind::Auxiliary => limit / 64,
-            Kind::Logged if self.scratch.is_beyond_end(file, block) => limit / 32 + for_buffers,
-            Kind::Logged => return Ok(limit_for_buffers(limit)),
-            Kind::Temporary => limit / 8 + for_buffers,
-        };
-        Ok(limit - reserve)
-    }
-
-    /// A dirty buffer has found no room. Returns for how long there has been none.
-    fn note_stuck(&self) -> Duration {
-        let now = monotonic_nanos();
-        let since = self.scratch.state.stuck_since.update(|it| if it == 0 { now } else { it });
-        Duration::from_nanos(now.saturating_sub(since))
-    }
-
     fn next_candidate(&self, list: List) -> Option<Candidate> {
         let Scratch { state, slots, names, heap, .. } = self.scratch;
         let slot = slots.first(&self.guard, list)?;
@@ -251,7 +168,7 @@ impl Locked<'_> {
         assert_eq!(named, slot);
         self.move_slot(slot, List::Offered);
         let (serial, flushed_lsn) =
-            (slots.get(slot).serial.get(), slots.get(slot).flushed_lsn.get());
+            (slots.get(slot).serial.get(), slots.get(slot).flushed_lsn_or_origin.get());
         let path = names.path_at(&self.guard, heap, file);
         Some(Candidate { path, block, slot, serial, checksum, flushed_lsn })
     }
@@ -269,7 +186,14 @@ impl Locked<'_> {
             Verdict::Unchanged => self.evicted_entry(&Patch::default()),
             Verdict::Evict(patch) => self.evicted_entry(&patch),
         };
-        let Some(entry) = entry else { return List::Kept };
+        record.was_last_kept.set(entry.is_none().into());
+        let Some(entry) = entry else {
+            // A write that finds no room looks at every kept page again, before it fails.
+            let path =
+                self.scratch.names.path_at(&self.guard, &self.scratch.heap, owner.file.get());
+            let is_never_logged = self.has_init_fork(&path) && !path::is_init_fork(&path);
+            return if is_never_logged { List::Resident } else { List::Kept };
+        };
         let before = self.table(record).replace(block, entry);
         assert!(matches!(before, Some(Entry::InScratch { slot: named, .. }) if named == slot));
         List::Detached

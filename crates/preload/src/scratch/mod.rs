@@ -1,19 +1,22 @@
-//! The pages that Postgres has written, and the names and sizes of its paged files.
+//! The pages that Postgres has written, copies of some that it has read, and the names and sizes of its paged files.
 //!
 //! Pages are in slots of one file that is never synced. The tables that lead to them are in memory
 //! that all processes of the compute share, so reading and writing involve no other process.
 //!
 //! Invariants, under the lock:
-//! - an [`Entry::InScratch`] and its slot name each other, and no other slot holds a live page;
+//! - an [`Entry::InScratch`] or [`Entry::Copied`] and its slot name each other, and no other slot
+//!   holds a live page;
 //! - a file has no entry at or beyond its length, and what its last page holds beyond it is zeros;
 //! - a slot's bytes never change while an entry names it: each write takes a new slot.
 
+mod copies;
 mod eviction;
 mod heap;
 #[allow(unsafe_code)]
 mod memory;
 mod names;
 mod page_table;
+mod room;
 mod slots;
 
 use std::fs::File;
@@ -26,6 +29,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::{Errno, Result};
 use silt_preload_protocol::{ControlBlock, PAGE_BYTES, PageKey, Patch, StoredFile};
 
+pub use self::copies::Miss;
 use self::heap::Heap;
 use self::memory::{BumpAllocator, Guard, Lock, U32, U64, shared_struct};
 pub use self::names::FileId;
@@ -33,7 +37,7 @@ use self::names::{Names, Record};
 use self::page_table::{BLOCKS_MAX, Entry, PageTable, PatchPlace};
 use self::slots::{List, Slots};
 use crate::host::{Host, Page};
-use crate::path::{self, Kind};
+use crate::path::{self, INIT_FORK_SUFFIX, Kind, PagedPath};
 
 const PAGE: u64 = PAGE_BYTES as u64;
 const WRITE_COUNTERS: usize = 1 << 12;
@@ -74,9 +78,26 @@ pub enum Location {
         slot: u32,
         checksum: u32,
     },
+    /// It is inherited or evicted, and this slot has what storage gives.
+    Copied {
+        slot: u32,
+        checksum: u32,
+    },
     /// The compute has not changed it.
     Inherited(PageKey),
     Evicted(Patch),
+}
+
+impl Location {
+    /// Its slot and its checksum, if the scratch file has the page.
+    pub fn slot(&self) -> Option<(u32, u32)> {
+        match *self {
+            Self::InScratch { slot, checksum } | Self::Copied { slot, checksum } => {
+                Some((slot, checksum))
+            }
+            Self::Zeros | Self::Inherited(_) | Self::Evicted(_) => None,
+        }
+    }
 }
 
 /// The tables, while their lock is held.
@@ -119,14 +140,18 @@ impl Scratch {
         self.names.record(file).map_or(0, |_| length)
     }
 
-    /// Takes no lock for a file that the compute has not written.
+    /// For a page that is about to be read, which is then the last to be evicted. Takes no lock for
+    /// a file of which the scratch has never had a page.
     pub fn locate(&self, file: FileId, block: u32) -> Result<Location> {
         let record = self.names.record_at(file.index);
         let unwritten = (record.root.get() == 0).then(|| unwritten(record, block));
-        match unwritten.filter(|_| self.names.record(file).is_some()) {
-            Some(location) => Ok(location),
-            None => self.lock().locate(file, block),
+        if let Some(location) = unwritten.filter(|_| self.names.record(file).is_some()) {
+            return Ok(location);
         }
+        let locked = self.lock();
+        let location = locked.locate(file, block)?;
+        location.slot().inspect(|&(slot, _)| self.slots.note_use(&locked.guard, slot));
+        Ok(location)
     }
 
     /// A number that changes whenever this page is written.
@@ -164,16 +189,14 @@ impl Scratch {
             return self.lock().install(file, block, Entry::Zeros, length);
         }
         let slot = self.take_slot(host, file, kind, block)?;
-        let written = self.file.write_all_at(page, u64::from(slot) * PAGE);
-        let written = written.map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO));
-        let entry = Entry::InScratch { slot, checksum: crc(page) };
+        let entry = self.fill(slot, page).map(|checksum| Entry::InScratch { slot, checksum });
 
         let locked = self.lock();
-        let installed = written.and_then(|()| locked.install(file, block, entry, length));
+        let installed = entry.and_then(|entry| locked.install(file, block, entry, length));
         let record = self.slots.get(slot);
         record.file.set(file.index);
         record.block.set(block);
-        record.flushed_lsn.set(self.flushed_lsn());
+        record.flushed_lsn_or_origin.set(self.flushed_lsn());
         let list = if kind == Kind::Logged { List::Evictable } else { List::Resident };
         locked.move_slot(slot, installed.map_or(List::Free, |()| list));
         installed
@@ -197,6 +220,12 @@ impl Scratch {
         Ok(())
     }
 
+    /// Writes a page to a detached slot, and returns its checksum.
+    fn fill(&self, slot: u32, page: &Page) -> Result<u32> {
+        let written = self.file.write_all_at(page, u64::from(slot) * PAGE);
+        written.map(|()| crc(page)).map_err(|it| Errno::from_io_error(&it).unwrap_or(Errno::IO))
+    }
+
     /// Frees detached slots, and gives runs of `punched_min` or more back to the file system. That
     /// also saves the kernel from writing them to disk.
     fn release(&self, mut slots: Vec<u32>, punched_min: usize) {
@@ -204,13 +233,16 @@ impl Scratch {
             return;
         }
         slots.sort_unstable();
-        let runs = slots.chunk_by(|slot, next| slot + 1 == *next);
-        for run in runs.filter(|run| run.len() >= punched_min) {
+        let runs = || slots.chunk_by(|slot, next| slot + 1 == *next);
+        for run in runs().filter(|run| run.len() >= punched_min) {
             let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
             let _ = fallocate(&self.file, hole, u64::from(run[0]) * PAGE, run.len() as u64 * PAGE);
         }
         let locked = self.lock();
-        slots.into_iter().for_each(|slot| locked.move_slot(slot, List::Free));
+        for run in runs() {
+            let list = if run.len() >= punched_min { List::Punched } else { List::Free };
+            run.iter().for_each(|&slot| locked.move_slot(slot, list));
+        }
     }
 
     fn is_beyond_end(&self, file: FileId, block: u32) -> bool {
@@ -250,7 +282,17 @@ impl Locked<'_> {
 
     /// Whether the compute has made, written or truncated the file.
     pub fn is_changed(&self, file: FileId) -> bool {
-        self.record(file).is_ok_and(|it| it.is_intact.get() == 0 || it.root.get() != 0)
+        self.record(file).is_ok_and(|it| it.is_intact.get() == 0)
+    }
+
+    /// Whether the file is a fork of a relation that has an init fork.
+    pub fn is_unlogged(&self, file: FileId) -> Result<bool> {
+        Ok(self.has_init_fork(&self.path(file)?))
+    }
+
+    fn has_init_fork(&self, path: &str) -> bool {
+        let relation = PagedPath::parse(path).and_then(|it| it.relation());
+        relation.is_some_and(|it| self.find(&format!("{it}{INIT_FORK_SUFFIX}")).is_some())
     }
 
     /// Whether the file's [`Location::Inherited`] pages are those of its init fork.
@@ -270,10 +312,15 @@ impl Locked<'_> {
     pub fn locate(&self, file: FileId, block: u32) -> Result<Location> {
         let record = self.record(file)?;
         let entry = if block < BLOCKS_MAX { self.table(record).get(block) } else { Entry::Zeros };
-        Ok(match entry {
+        Ok(self.location_of(record, block, entry))
+    }
+
+    fn location_of(&self, record: &Record, block: u32, entry: Entry) -> Location {
+        match entry {
             Entry::Unwritten => unwritten(record, block),
             Entry::Zeros => Location::Zeros,
             Entry::InScratch { slot, checksum } => Location::InScratch { slot, checksum },
+            Entry::Copied { slot, checksum } => Location::Copied { slot, checksum },
             Entry::Evicted { patch, fingerprint } => {
                 let bytes = match patch {
                     PatchPlace::Inline { length, bytes } => bytes[..length.into()].to_vec(),
@@ -281,7 +328,7 @@ impl Locked<'_> {
                 };
                 Location::Evicted(Patch { fingerprint, bytes })
             }
-        })
+        }
     }
 
     fn install(&self, file: FileId, block: u32, entry: Entry, length: u64) -> Result<()> {
@@ -292,6 +339,7 @@ impl Locked<'_> {
         }
         self.scratch.write_counter(file, block).update(|count| count.wrapping_add(1));
         record.length.update(|before| before.max(length));
+        record.is_intact.set(0);
         Ok(())
     }
 
@@ -316,6 +364,7 @@ impl Locked<'_> {
     fn forget(&self, entry: Entry) -> Option<u32> {
         match entry {
             Entry::InScratch { slot, .. } => return Some(slot),
+            Entry::Copied { slot, .. } => return self.forget(self.origin(slot)).or(Some(slot)),
             Entry::Evicted { patch: PatchPlace::InHeap(address), .. } => {
                 self.scratch.heap.free_string(&self.guard, address);
             }
@@ -328,6 +377,7 @@ impl Locked<'_> {
         let Scratch { slots, control, .. } = self.scratch;
         slots.move_to(&self.guard, slot, list);
         control.scratch_pages.store(slots.used(), Relaxed);
+        control.staying_pages.store(slots.staying(), Relaxed);
     }
 
     /// Postgres does not read or write a file that it has removed.

@@ -34,8 +34,10 @@ shared_struct! {
         pub inherited_blocks: U32,
         /// Nonzero if those are an init fork's, and not the pages that storage has under its name.
         pub is_reset: U32,
-        /// Nonzero if the branch had it at the start, and it has not been truncated since.
+        /// Nonzero if the branch had it at the start, and it has not been written or truncated since.
         pub is_intact: U32,
+        /// Nonzero if storage lacked the page of it that the host compared last.
+        pub was_last_kept: U32,
         first_block: U32,
         fork: [U64; 2],
     }
@@ -107,6 +109,7 @@ impl Names {
             self.state.free.set(record.next.get());
         }
         record.path.set(stored_path);
+        record.was_last_kept.set(0);
         record.next.set(bucket.get());
         bucket.set(index);
         Some(FileId { index, generation: record.generation.get() })

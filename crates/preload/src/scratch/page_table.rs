@@ -19,6 +19,11 @@ pub enum Entry {
         slot: u32,
         checksum: u32,
     },
+    /// The slot has what storage gives. Its record has the entry that this one lies over.
+    Copied {
+        slot: u32,
+        checksum: u32,
+    },
     /// Storage has it, up to a patch.
     Evicted {
         patch: PatchPlace,
@@ -39,15 +44,18 @@ pub enum PatchPlace {
 /// The upper half of an entry is a tag and 30 bits of payload. The lower half is a checksum.
 const PAYLOAD_BITS: u32 = 30;
 const TAG_EMPTY: u32 = 0;
+/// Under the same tag, after the payloads of `Unwritten` and `Zeros`.
+const FIRST_COPY: u32 = 2;
 const TAG_IN_SCRATCH: u32 = 1;
 const TAG_INLINE_PATCH: u32 = 2;
 const TAG_HEAP_PATCH: u32 = 3;
 
 impl Entry {
-    fn pack(self) -> u64 {
+    pub fn pack(self) -> u64 {
         let (tag, payload, checksum) = match self {
             Self::Unwritten => (TAG_EMPTY, 0, 0),
             Self::Zeros => (TAG_EMPTY, 1, 0),
+            Self::Copied { slot, checksum } => (TAG_EMPTY, FIRST_COPY + slot, checksum),
             Self::InScratch { slot, checksum } => (TAG_IN_SCRATCH, slot, checksum),
             Self::Evicted { patch: PatchPlace::InHeap(address), fingerprint } => {
                 (TAG_HEAP_PATCH, address, fingerprint)
@@ -61,13 +69,14 @@ impl Entry {
         u64::from(tag << PAYLOAD_BITS | payload) << 32 | u64::from(checksum)
     }
 
-    fn unpack(word: u64) -> Self {
+    pub fn unpack(word: u64) -> Self {
         let (upper, checksum) = ((word >> 32) as u32, word as u32);
         let payload = upper & ((1 << PAYLOAD_BITS) - 1);
         let evicted = |patch| Self::Evicted { patch, fingerprint: checksum };
         match upper >> PAYLOAD_BITS {
             TAG_EMPTY if payload == 0 => Self::Unwritten,
-            TAG_EMPTY => Self::Zeros,
+            TAG_EMPTY if payload == 1 => Self::Zeros,
+            TAG_EMPTY => Self::Copied { slot: payload - FIRST_COPY, checksum },
             TAG_IN_SCRATCH => Self::InScratch { slot: payload, checksum },
             TAG_HEAP_PATCH => evicted(PatchPlace::InHeap(payload)),
             _ => {

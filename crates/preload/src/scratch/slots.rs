@@ -2,6 +2,8 @@
 
 use std::io;
 
+use silt_preload_protocol::TABLE_BYTES_PER_PAGE;
+
 use super::memory::{BumpAllocator, Guard, U32, U64, shared_struct};
 
 /// 1 TiB of pages.
@@ -13,18 +15,33 @@ pub const SLOTS_MAX: u32 = 1 << 27;
 pub enum List {
     Detached,
     Free,
-    /// Holds a page that storage never has: temporary data, a free-space map or an SLRU page.
+    /// Free, and given back to the file system. These are used last, or the file would grow again.
+    Punched,
+    /// Holds a page that storage never has: temporary data, a free-space map, an SLRU page, or a
+    /// changed page of an unlogged relation.
     Resident,
-    /// Waits to be offered for eviction, oldest first.
+    /// Waits to be offered for eviction. The page that was used longest ago is first.
     Evictable,
     /// The host is comparing its page with storage's.
     Offered,
     /// Storage did not have its page when the host last looked.
     Kept,
+    /// Holds a page that was read from storage. The order is that of [`List::Evictable`].
+    Copies,
 }
 
-const LISTS: [List; 6] =
-    [List::Detached, List::Free, List::Resident, List::Evictable, List::Offered, List::Kept];
+const LISTS: [List; 8] = [
+    List::Detached,
+    List::Free,
+    List::Punched,
+    List::Resident,
+    List::Evictable,
+    List::Offered,
+    List::Kept,
+    List::Copies,
+];
+
+const _: () = assert!(size_of::<Slot>() + size_of::<U64>() < TABLE_BYTES_PER_PAGE as usize);
 
 shared_struct! {
     pub struct Slot {
@@ -37,8 +54,10 @@ shared_struct! {
         /// The file record and the block whose entry names this slot.
         pub file: U32,
         pub block: U32,
-        /// How far Postgres had flushed its WAL when it wrote the page.
-        pub flushed_lsn: U64,
+        /// How far Postgres had flushed its WAL when it wrote the page. For a copy, its origin.
+        pub flushed_lsn_or_origin: U64,
+        /// The count of `moves` when it was last put at the end of a list.
+        moved_at: U64,
     }
 }
 
@@ -52,6 +71,7 @@ shared_struct! {
 
 shared_struct! {
     struct State {
+        moves: U64,
         high_water: U32,
         lists: [Ends; LISTS.len()],
     }
@@ -85,7 +105,25 @@ impl Slots {
 
     /// How many slots are not free.
     pub fn used(&self) -> u32 {
-        self.state.high_water.get().saturating_sub(self.length(List::Free))
+        let free = self.length(List::Free) + self.length(List::Punched);
+        self.state.high_water.get().saturating_sub(free)
+    }
+
+    /// How many hold pages that storage is known to lack.
+    pub fn staying(&self) -> u32 {
+        self.length(List::Resident) + self.length(List::Kept)
+    }
+
+    /// Orders the first slots of lists by when they were written or read.
+    pub fn oldest_use(&self, guard: &Guard, list: List) -> Option<u64> {
+        self.first(guard, list).map(|slot| self.get(slot).moved_at.get())
+    }
+
+    /// Takes note that the slot's page is being read, which puts off its eviction.
+    pub fn note_use(&self, guard: &Guard, slot: u32) {
+        if let list @ (List::Evictable | List::Copies) = self.list_of(slot) {
+            self.move_to(guard, slot, list);
+        }
     }
 
     /// A detached slot, unless `limit` are in use.
@@ -94,7 +132,8 @@ impl Slots {
             return None;
         }
         let grow = || self.state.high_water.update(|count| count + 1) - 1;
-        let slot = self.first(guard, List::Free).unwrap_or_else(grow);
+        let free = self.first(guard, List::Free).or_else(|| self.first(guard, List::Punched));
+        let slot = free.unwrap_or_else(grow);
         self.move_to(guard, slot, List::Detached);
         self.get(slot).serial.update(|serial| serial.wrapping_add(1));
         Some(slot)
@@ -115,6 +154,7 @@ impl Slots {
             let ends = &self.state.lists[list as usize];
             own.previous.set(ends.tail.get());
             own.next.set(0);
+            own.moved_at.set(self.state.moves.update(|count| count + 1));
             self.neighbour(ends.tail.get()).map_or(&ends.head, |it| &it.next).set(slot + 1);
             ends.tail.set(slot + 1);
             ends.length.update(|length| length + 1);

@@ -53,9 +53,9 @@ async fn a_copy_of_the_database_fails_alone() {
     }
 }
 
-#[tokio::test]
-async fn an_update_within_saved_pages_fails_alone() {
-    let (cluster, session) = outgrown_scratch(18).await;
+/// Adds an unlogged table of 25 MiB whose pages have room for updates. The session is the superuser's.
+async fn with_sparse_table(major: u32) -> (Cluster, Session) {
+    let (cluster, session) = outgrown_scratch(major).await;
     session.execute("create unlogged table sparse (line text) with (fillfactor = 40)").await;
     for _ in 0..4 {
         let add = "insert into sparse select repeat('x', 1000) from generate_series(1, 2400)";
@@ -63,10 +63,51 @@ async fn an_update_within_saved_pages_fails_alone() {
         cluster.silt("compute stop shop/main").await;
     }
     let session = cluster.connect("shop/main --admin").await;
+    (cluster, session)
+}
+
+#[tokio::test]
+async fn an_update_within_saved_pages_fails_alone() {
+    let (cluster, session) = with_sparse_table(18).await;
     let error = session.try_rows("update sparse set line = upper(line)").await.unwrap_err();
     assert!(error.contains("No space left on device"), "{error}");
     session.execute("checkpoint").await;
     assert_eq!(session.number("select count(*) from big").await, ROWS);
+    others_go_on(&cluster).await;
+}
+
+/// Reads, writes many times the scratch's limit to a new table, and empties `sparse`.
+async fn others_go_on(cluster: &Cluster) {
+    let other = cluster.connect("shop/main").await;
+    other.execute("create table logged (n int primary key, line text)").await;
+    other
+        .execute("insert into logged select g, repeat('x', 1000) from generate_series(1, 40000) g")
+        .await;
+    assert_eq!(other.number("select count(*) from sparse").await, 9600);
+    other.execute("truncate sparse").await;
+    other.execute("insert into sparse values ('')").await;
+}
+
+#[tokio::test]
+async fn small_updates_of_saved_pages_fail_before_anybody_else_does() {
+    let (cluster, session) = with_sparse_table(15).await;
+    let compute = compute_of(&cluster, "main").await.unwrap();
+    let mut refused = 0;
+    for page in 0..3000 {
+        let row = format!("ctid > '({page},0)' and ctid < '({page},9)'");
+        // The read brings the page into shared buffers, so the update makes no call of the library's.
+        session.value(&format!("select max(length(line)) from sparse where {row}")).await;
+        let update = format!("update sparse set line = upper(line) where {row}");
+        if let Err(error) = session.try_rows(&update).await {
+            assert!(error.contains("could not change an unlogged table"), "{error}");
+            refused += 1;
+        }
+    }
+    assert!((1..2000).contains(&refused), "{refused} were refused");
+    let changed = "select count(*) from sparse where line like 'X%'";
+    assert_eq!(session.number(changed).await, 3 * (3000 - refused));
+    others_go_on(&cluster).await;
+    assert_eq!(compute_of(&cluster, "main").await.unwrap().id, compute.id);
 }
 
 #[tokio::test]

@@ -14,6 +14,7 @@ mod interruptions;
 mod late_copies;
 mod library;
 mod limits;
+mod local_disk;
 mod local_state;
 mod lossy_stops;
 mod lost_hosts;
