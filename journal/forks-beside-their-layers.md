@@ -40,3 +40,17 @@ Three things about the existing stand-ins would have hurt, once they became comm
 - They also took forks that were woken again, whose own layers only the owner has. Now they take only a timeline's first writer.
 
 A fork used to return to the owner after a minute. It now stays until it also reads its own WAL, which the owner has to ingest anyway.
+
+## What it gains
+
+`far.sh bench pr-run --fleet --tenants 16 --size 200MB --runs 50 --records 2000 --seed 77`, with a host's cache of 20 MB, once each.
+These were debug builds on a crowded machine, so only counts are given. Every answer was right.
+
+| For each run | Misses | That cross the network |
+|---|---|---|
+| Separate page servers | 102 | 102 |
+| `LAYOUT=together` | 69 | 0.02 |
+| The same with `--shards 3` | 63 | at most 13 |
+
+The last row includes the forks that came before their stand-ins were ready, and counts all misses of a fork that has any distant shard.
+We did not look into why the first row misses more. Other tenants shared a cache in it.

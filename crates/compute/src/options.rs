@@ -24,7 +24,7 @@ pub struct Options {
     #[arg(long, env = "SILT_SPARE_COMPUTES", default_value_t = 4)]
     pub spare_computes: usize,
     /// How much of each spare's shared memory is allocated while it waits
-    #[arg(long, env = "SILT_SPARE_MEMORY", default_value = "48MiB", value_parser = parse_size)]
+    #[arg(long, env = "SILT_SPARE_MEMORY", default_value = "16MiB", value_parser = parse_size)]
     pub spare_memory: u64,
     /// How long a writable compute lives without a session
     #[arg(long, env = "SILT_IDLE_TIMEOUT", default_value = "5m", value_parser = parse_duration)]
