@@ -9,7 +9,7 @@ use crate::record::*;
 /// A shorter load may miss a kind by chance.
 const LOAD_MIN: Duration = Duration::from_secs(100);
 /// The kinds, by [`kind_of`], that need Silt to have answered, and that are too many to miss.
-const NEEDED: [&str; 14] = [
+const NEEDED: [&str; 15] = [
     "commits",
     "migrations",
     "audits",
@@ -24,6 +24,7 @@ const NEEDED: [&str; 14] = [
     "writes to the past",
     "pages",
     "calls of the log",
+    "forwarders that term ports served",
 ];
 
 pub fn judge(events: &[Event], verdict: &mut Verdict) {
@@ -72,6 +73,7 @@ pub fn kind_of(operation: &Operation) -> Option<&'static str> {
         Operation::Time { .. } => "times",
         Operation::Page(_) => "pages",
         Operation::Log { .. } => "calls of the log",
+        Operation::Forwarder { by_term_ports: 1.., .. } => "forwarders that term ports served",
         _ => return None,
     })
 }

@@ -1,13 +1,15 @@
 //! Drops packets between nodes, in the cluster's own network namespace.
 //!
 //! On loopback a connection's source address says nothing, so each connection is marked with the
-//! group of the process that dialled it. Clients carry no mark, and reach every node.
+//! group of the process that dialled it. Clients carry no mark, and reach every node,
+//! except that their datagrams to an acceptor meet whatever cuts that acceptor off.
+//! The kernel tracks datagrams as it does connections, so the same rules cut a host's questions.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use silt_base::Result;
 
-use super::node::Node;
+use super::node::{Kind, Node};
 use super::run;
 
 /// What is lost between one node and others.
@@ -51,6 +53,14 @@ impl Barrier {
                 replies(other, node),
             ],
         });
+        let of_clients = |end| format!("ct mark 0 meta l4proto udp ip {end} {}", node.address);
+        let datagrams = match cut {
+            Cut::PacketsIn | Cut::CallsIn => vec![of_clients("daddr")],
+            Cut::PacketsOut => vec![of_clients("saddr")],
+            Cut::CallsOut => vec![],
+            Cut::Everything | Cut::Percent(_) => vec![of_clients("daddr"), of_clients("saddr")],
+        };
+        let flows = flows.chain(datagrams.into_iter().filter(|_| node.kind == Kind::Acceptor));
         let rules: String = flows.map(|flow| format!("{flow} {verdict};")).collect();
         let table = format!("barrier{}", RAISED.fetch_add(1, Ordering::Relaxed));
         install(&table, "input", &rules).await?;

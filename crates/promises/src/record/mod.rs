@@ -180,6 +180,11 @@ pub enum Operation {
     Stay {
         problem: Option<String>,
     },
+    /// How many replies a forwarder released in each way, while a reader used it.
+    Forwarder {
+        by_term_ports: u64,
+        by_fallback: u64,
+    },
     /// Something that has to work once the faults have ended.
     Recovery {
         doing: String,

@@ -11,6 +11,13 @@ use tokio::sync::Mutex;
 /// Those of busy branches then live through many faults, with the logins that they have made ahead.
 const KEPT: usize = 16;
 
+/// How a session reaches its gateway.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Route {
+    Direct,
+    Forwarded,
+}
+
 #[derive(Default)]
 pub struct Forwarders {
     /// By the branch's URL, the one that was last used first.
@@ -19,9 +26,18 @@ pub struct Forwarders {
 }
 
 impl Forwarders {
-    /// A session must keep its forwarder.
-    pub async fn for_every_other_session(&self, url: &str) -> Result<Option<Arc<Forwarder>>> {
+    /// Each in turn.
+    pub fn next_route(&self) -> Route {
         if self.was_last_forwarded.fetch_not(Ordering::Relaxed) {
+            Route::Direct
+        } else {
+            Route::Forwarded
+        }
+    }
+
+    /// A session must keep its forwarder.
+    pub async fn on(&self, route: Route, url: &str) -> Result<Option<Arc<Forwarder>>> {
+        if route == Route::Direct {
             return Ok(None);
         }
         let mut recent = self.recent.lock().await;

@@ -7,7 +7,7 @@ use silt_api::{FIRST_BRANCH, Timestamp};
 use silt_base::{Error, Result};
 
 use super::migrations;
-use super::session::{Failure, Reach, Rows, Session, field};
+use super::session::{COMPUTE_ID, Failure, Reach, Rows, Session, field};
 use super::world::{Branch, Landmark, World};
 use crate::record::*;
 
@@ -45,7 +45,7 @@ impl LaneWriter {
             let session = Session::connect(world, &branch.url).await?;
             let greeting = format!(
                 "set lock_timeout = '3s';
-                 select (extract(epoch from pg_postmaster_start_time()) * 1e6)::bigint;
+                 {COMPUTE_ID};
                  select gid from pg_prepared_xacts where gid like '{lane}-%'"
             );
             let rows = session.rows(&greeting).await?;

@@ -9,6 +9,7 @@ mod log;
 mod migrations;
 mod naps;
 mod passwords;
+mod readers;
 mod recovery;
 mod repeats;
 mod rewinds;
@@ -32,6 +33,7 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use self::forwarders::Route;
 use self::lane_writer::LaneWriter;
 pub use self::migrations::Bulk;
 use self::world::{SET_UP_PATIENCE, Shape, World};
@@ -117,6 +119,9 @@ impl Workload {
         workload.spawn(SMALLEST_TENANT, Client::commit_asynchronously);
         workload.spawn(SMALLEST_TENANT, Client::stop_among_waiters);
         (0..TENANTS.len()).for_each(|tenant| workload.spawn(tenant, Client::fork_early));
+        for route in [Route::Direct, Route::Forwarded] {
+            workload.spawn(SMALLEST_TENANT, |client| client.read_main(route));
+        }
         Ok(workload)
     }
 

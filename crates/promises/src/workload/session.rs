@@ -10,11 +10,14 @@ use tokio::task::JoinHandle;
 use tokio_postgres::SimpleQueryMessage;
 use tokio_postgres::error::SqlState;
 
+use super::forwarders::Route;
 use super::world::World;
 use crate::record::*;
 
 pub type Rows = Vec<Vec<String>>;
 
+pub const COMPUTE_ID: &str =
+    "select (extract(epoch from pg_postmaster_start_time()) * 1e6)::bigint";
 const AUDIT_LANES: &str = "select * from audit";
 /// A table that is being rewritten looks empty to an older snapshot, so the lock comes first.
 const AUDIT_EVERYTHING: &str = "lock stock in access share mode;
@@ -39,16 +42,20 @@ pub enum Reach {
 pub struct Session {
     client: tokio_postgres::Client,
     connection: JoinHandle<Result<(), tokio_postgres::Error>>,
-    _forwarder: Option<Arc<Forwarder>>,
+    pub forwarder: Option<Arc<Forwarder>>,
 }
 
 impl Session {
     pub async fn connect(world: &World, url: &str) -> Result<Self> {
-        let _forwarder = world.forwarders.for_every_other_session(url).await?;
-        let own = _forwarder.as_ref().map(|it| format!("{}?sslmode=disable", it.url()));
+        Self::connect_by(world.forwarders.next_route(), world, url).await
+    }
+
+    pub async fn connect_by(route: Route, world: &World, url: &str) -> Result<Self> {
+        let forwarder = world.forwarders.on(route, url).await?;
+        let own = forwarder.as_ref().map(|it| format!("{}?sslmode=disable", it.url()));
         let connected = tokio_postgres::connect(own.as_deref().unwrap_or(url), world.tls.clone());
         let (client, connection) = connected.await.map_err(describe)?;
-        Ok(Self { client, connection: tokio::spawn(connection), _forwarder })
+        Ok(Self { client, connection: tokio::spawn(connection), forwarder })
     }
 
     /// The rows of all statements in `sql`.
