@@ -128,6 +128,7 @@ of the correctness review by their harm. A new file needs no line here.
 
 - [A rotation that was cut short left the old sessions running](abandoned-rotation.md)
 - [A read-only compute that no controller reaches outlives a rotation](reader-outlives-a-rotation.md) (open in part)
+- [A login that was made ahead opened a writer that was elected after a rotation](login-opened-a-writer-elected-after-a-rotation.md) (open in part)
 - [A controller whose clock was behind accepted an expired token](slow-controller-accepts-expired-token.md) (open in part)
 - [Many tenants together can fill a controller's places](many-tenants-fill-a-controller.md) (open)
 - [One damaged member of etcd revived a revoked token](damaged-member-revives-a-token.md)

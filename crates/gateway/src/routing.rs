@@ -25,6 +25,8 @@ use crate::scram::{Salt, SaltedPassword};
 const LOGINS_REMEMBERED_MAX: usize = 50_000;
 /// How long a login that is remembered waits for a controller.
 const PROMPT: Duration = Duration::from_millis(300);
+/// For how long a look-up opens a compute that may not have been elected yet.
+const NAMED_FOR: Duration = Duration::from_secs(1);
 /// How often a login with an open session is confirmed, in the time for which it is remembered.
 const RENEWALS: u32 = 15;
 const RENEWAL_INTERVAL_MIN: Duration = Duration::from_secs(1);
@@ -82,6 +84,7 @@ pub struct Credential {
     pub salted: SaltedPassword,
     /// The compute that a controller named with the password. Trying it first spares a wake.
     placement: Option<Placement>,
+    looked_up_at: Instant,
     /// As in the last [`Lookup`].
     stops: Mutex<Option<u32>>,
     pub is_app_ordinary: bool,
@@ -92,8 +95,16 @@ pub struct Credential {
 impl Credential {
     fn new(login: &Login, lookup: Lookup, salted: SaltedPassword) -> Self {
         let Lookup { password, placement, stops, is_app_ordinary } = lookup;
-        let (login, stops) = (login.clone(), stops.into());
-        Self { login, password, salted, placement, stops, is_app_ordinary, is_remembered: false }
+        Self {
+            login: login.clone(),
+            password,
+            salted,
+            placement,
+            looked_up_at: Instant::now(),
+            stops: stops.into(),
+            is_app_ordinary,
+            is_remembered: false,
+        }
     }
 
     /// It was kept for a while since its look-up, so its password may have been replaced. A writer
@@ -229,7 +240,7 @@ impl Router {
     ) -> Result<(Placement, Session)> {
         let began = Instant::now();
         let mut deadline = began + ATTACH_PATIENCE;
-        let (mut named, mut refused, mut is_first) = (proven.placement, None, true);
+        let (mut named, mut refused, mut is_first) = (self.named_compute(proven), None, true);
         loop {
             let was_named = named.is_some();
             let placement = match named.take() {
@@ -274,6 +285,17 @@ impl Router {
                 sleep(ATTACH_PAUSE).await;
             }
         }
+    }
+
+    /// The compute that the look-up named, unless a controller must check the password again first.
+    ///
+    /// A rotation fences only the writers that are elected by then, and a host that was frozen may
+    /// start one later. A compute that has had a session under this password is not such a one.
+    fn named_compute(&self, proven: &Credential) -> Option<Placement> {
+        proven.placement.filter(|&named| {
+            proven.looked_up_at.elapsed() < NAMED_FOR
+                || self.placements.get(&Peers::of(proven)) == Some(named)
+        })
     }
 
     async fn ask_to_wake(&self, proven: &Credential) -> Result<Placement> {

@@ -1,6 +1,9 @@
 //! A login that a forwarder makes ahead opens just what a login made later would.
 
-use silt_testkit::{Cluster, Session};
+use std::time::Duration;
+
+use silt_testkit::{Cluster, Session, until};
+use tokio::time::timeout;
 
 use super::by_hand::ByHand;
 
@@ -87,4 +90,36 @@ async fn it_follows_a_stop_and_a_reset_and_opens_nothing_after_a_rotation_or_a_d
     cluster.silt("branch create shop/fork").await;
     cluster.connect("shop/fork").await;
     assert_refused(second, APP, "28P01").await;
+}
+
+#[tokio::test]
+async fn it_opens_no_compute_that_is_elected_only_after_a_rotation() {
+    let cluster = Cluster::start_embedded().await;
+    cluster.create_tenant("shop").await;
+    cluster.silt("compute stop shop/main").await;
+    let (api, url) = (cluster.api().await, cluster.url("shop/main").await);
+    let starts = || cluster.log_of("compute-1").matches("started compute=").count();
+    let earlier_starts = starts();
+
+    // The order to start waits in the host's socket, and the login's look-up names that compute.
+    cluster.pause_node("compute-1");
+    let log_in = async {
+        until("the controller asks the host about a compute", async || {
+            timeout(Duration::from_millis(500), api.compute("shop", "main")).await.is_err()
+        })
+        .await;
+        ByHand::log_in(&url).await
+    };
+    let login = tokio::select! {
+        login = log_in => login,
+        ended = api.start_compute("shop", "main", Default::default()) => panic!("{ended:?}"),
+    };
+    cluster.lose_touch_with_host("compute-1").await;
+    cluster.silt("branch rotate-password shop/main").await;
+
+    // A controller would have the host stop that compute.
+    cluster.kill_node("controller-1").await;
+    cluster.resume_node("compute-1");
+    until("the compute has started", async || starts() > earlier_starts).await;
+    assert_refused(login, APP, "57P03").await;
 }
