@@ -40,7 +40,10 @@ pub async fn possible_gain(
 
     // Newer versions replace about their own weight, and are taken to be spread evenly.
     let (from, to) = (last.upto.max(input.span().after), readers.reach());
-    let share = to.since(from) as f64 / readers.upto.since(from).max(1) as f64;
+    // `readers.upto` may be far later, if a merge of runs after these was folded.
+    let layers = input.runs.iter().flat_map(|run| &run.layers);
+    let end = layers.map(|layer| layer.record.newest).fold(input.span().upto.max(to), Lsn::max);
+    let share = to.since(from) as f64 / end.since(from).max(1) as f64;
     let replaced = (total.saturating_sub(surveyed) as f64 * share).ceil() as u64;
     match erased_bytes(core, &input.runs, keys, from, to).await {
         // Thinning the keys will meet the damage too, and go round it.

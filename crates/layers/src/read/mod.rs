@@ -150,7 +150,7 @@ impl Core {
         if core.parent.is_none() && !snapshot.kept.keeps(at) {
             let mut line = std::iter::successors(Some(self), |core| core.parent.as_ref());
             if let Some(root) = line.find(|core| core.forks_from_image()) {
-                root.snapshot().check_readable(root, at)?;
+                root.snapshot().check_kept(root, at)?;
                 // Its ingest may be what reads, and can get past this only with a newer manifest.
                 return Err(Stop::Outdated(root.clone()));
             }

@@ -127,6 +127,18 @@ impl Snapshot {
     }
 
     pub fn check_readable(&self, core: &Core, at: Lsn) -> Result<()> {
+        self.check_kept(core, at)?;
+        let home = core.home;
+        if core.parent.is_some() && at > self.open.after && at > self.open.ingested() {
+            return Err(Error::unavailable(format_args!(
+                "{home} is ingested up to {}, not yet to {at}",
+                self.open.ingested()
+            )));
+        }
+        Ok(())
+    }
+
+    pub fn check_kept(&self, core: &Core, at: Lsn) -> Result<()> {
         let home = core.home;
         if at < core.start {
             let start = core.start;
@@ -143,12 +155,6 @@ impl Snapshot {
         if let Some(last) = self.last_kept.filter(|last| at > *last) {
             return Err(Error::not_kept(format_args!(
                 "position {at} of {home} is no longer kept: all after {last} was purged"
-            )));
-        }
-        if core.parent.is_some() && at > self.open.after && at > self.open.ingested() {
-            return Err(Error::unavailable(format_args!(
-                "{home} is ingested up to {}, not yet to {at}",
-                self.open.ingested()
             )));
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use silt_base::{Change, ErrorKind, Key, KeySet, Lsn, Retention, Value};
-use silt_layers::{Owner, Timeline, Tuning, scrub_image, scrub_timeline};
+use silt_layers::{Batch, Owner, Timeline, Tuning, scrub_image, scrub_timeline};
 use tokio::time::Instant;
 
 use crate::support::*;
@@ -216,6 +216,25 @@ async fn a_reader_that_is_older_than_its_image_reloads_before_it_answers() {
     owner.clean(&only(head)).await.unwrap();
     owner.free_image().await.unwrap();
     assert_eq!(stale.get(key(500), START).await.unwrap_err().kind(), ErrorKind::NotKept);
+    assert_eq!(stale.ingested(), head);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_is_older_than_its_image_reloads_to_cut_a_chain() {
+    let pages = (0..2000).map(|block| (key(block), noise(block.into(), PAGE_BYTES)));
+    let world = World::with_image(pages).await;
+    let other = world.node_with(0, without_caches);
+    let ((timeline, owner), stale) = (own(&world.node()).await, other.root(name(1)).await);
+    let deltas = |seeds: Range<u64>| seeds.map(|seed| Change::Write(key(500), delta(seed)));
+    append(&stale, deltas(0..1)).await;
+    append(&timeline, deltas(0..100)).await;
+    let head = append(&timeline, [Change::Erase(key(10)..=key(1899))]).await;
+    owner.clean(&only(head)).await.unwrap();
+    owner.free_image().await.unwrap();
+
+    let mut batch = Batch::new(stale.ingested());
+    deltas(1..100).for_each(|change| batch.push(batch.end() + 10, change));
+    assert_eq!(stale.append(&batch).await.unwrap_err().kind(), ErrorKind::Conflict);
     assert_eq!(stale.ingested(), head);
 }
 

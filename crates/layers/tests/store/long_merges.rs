@@ -1,7 +1,7 @@
 //! A long merge is published in sections.
 
 use silt_base::{Lsn, Retention};
-use silt_layers::{Owner, Timeline};
+use silt_layers::{Batch, Owner, Timeline};
 use tokio::time::{Duration, sleep};
 
 use crate::support::*;
@@ -113,6 +113,26 @@ async fn a_cleanup_takes_turns_with_a_merge() {
     for seed in [0, 4, 5] {
         assert_pages(&reader, 0..PAGES, seed * SEED_STEP, ends[seed as usize]).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_of_later_runs_does_not_hide_garbage_from_cleanup() {
+    let world = World::new().await;
+    let server = Server::own(&world).await;
+    write_pages(&server.timeline, 0..PAGES, 7 * SEED_STEP).await;
+    let horizon = write_pages(&server.timeline, 0..PAGES, 8 * SEED_STEP).await;
+    server.owner.upload().await.unwrap();
+    let history_bytes = world.stored_bytes(name(1)).await;
+    let mut long_quiet = Batch::new(horizon);
+    long_quiet.advance(horizon + 1_000_000);
+    server.timeline.append(&long_quiet).await.unwrap();
+    server.overwrite().await;
+    quiesce().await;
+    assert_eq!(server.timeline.backlog().runs, 2);
+
+    let cleaned = server.owner.clean(&Retention { horizon, points: vec![] }).await.unwrap();
+    assert!(cleaned.stored_bytes_after < cleaned.stored_bytes_before - history_bytes * 4 / 10);
+    assert_pages(&world.node().root(name(1)).await, 0..PAGES, 8 * SEED_STEP, horizon).await;
 }
 
 #[tokio::test(start_paused = true)]
