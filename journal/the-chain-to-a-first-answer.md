@@ -5,6 +5,7 @@ That figure adds up operations that run side by side, and counts a request to et
 So the steps were listed from the code, and timed at a distance at which round trips outweigh the rest.
 
 **Outcome.** Five changes were built and measured. After a review, [none of them is in the product](#why-they-were-left-out). [The patch](the-chain-to-a-first-answer.patch) has them and their tests, against 46ee6995.
+Three [came in later](starting-beside-the-commit.md).
 
 ## The steps
 

@@ -31,7 +31,8 @@ impl Marks {
         if !is_durable {
             return Ok(heard);
         }
-        let raise = self.rows.transact(|transaction| async move {
+        let rows = self.rows.speculative();
+        let raise = rows.transact(|transaction| async move {
             let stored =
                 transaction.get(&DiskWatermark::at(member)).await?.map_or(0, |row| row.sequence);
             if sequence > stored {

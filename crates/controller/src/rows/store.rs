@@ -231,6 +231,8 @@ impl Rows {
         if let Some((trace, _)) = &traced {
             // So the raise need not wait to read it.
             self.catalog.guess_absent(&trace.key().0);
+            // Nor need the marks be read before they are deleted.
+            transaction.marks.lock().iter().for_each(|it| self.catalog.guess_absent(&it.key().0));
             // Other controllers' raises change these, and this commit's would guess them wrong.
             for key in [Key::<Edition>::all().0, Key::<Raises>::all().0] {
                 transaction.inner.refresh_guess(key);

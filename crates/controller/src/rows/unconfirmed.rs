@@ -113,8 +113,9 @@ impl Rows {
 
     /// `changes` must have been read before the commit of an edition that is now confirmed.
     pub async fn forget_confirmed(&self, changes: &[Unconfirmed]) -> Result<()> {
+        let rows = self.speculative();
         for changes in changes.chunks(DELETIONS_PER_TRANSACTION) {
-            let forget = self.transact(|transaction| async move {
+            let forget = rows.transact(|transaction| async move {
                 let forget_one = |change: Unconfirmed| {
                     let transaction = &transaction;
                     async move {

@@ -71,18 +71,16 @@ impl Waker {
         plan: ComputePlan,
         facts: Option<StorageFacts>,
     ) -> (Launch, Option<EarlyStart>) {
-        let storage = facts.and_then(|StorageFacts { ancestry, owners }| {
+        let told = facts.and_then(|StorageFacts { ancestry, owners }| {
             let routes = self.shards.routes_unless_moving(&owners)?;
-            Some(Storage::new(&plan, &ancestry.of_fork(&plan.timeline)?, routes))
+            let storage = Storage::new(&plan, &ancestry.of_fork(&plan.timeline)?, routes);
+            let (version, options) = (self.version.current()?, self.options_ahead(&plan));
+            Some((self.spec(version, &plan, storage.clone(), options).ok()?, storage))
         });
-        let Some(storage) = storage else { return (self.prepare(plan), None) };
-        let options = self.options_ahead(&plan);
-        let (waker, launch) = (self.clone(), Launch::with_storage(plan.clone(), storage.clone()));
-        let compute = Some(plan.compute.clone());
-        tokio::spawn(async move {
-            let spec = waker.spec(&plan, storage, options).await?;
-            waker.computes.host(&plan.compute).start_early(spec).await
-        });
+        let Some((spec, storage)) = told else { return (self.prepare(plan), None) };
+        let (host, compute) = (self.computes.host(&plan.compute), Some(plan.compute.clone()));
+        let launch = Launch::started_early(plan, storage, spec.clone());
+        tokio::spawn(async move { host.start_early(spec).await });
         (launch, Some(EarlyStart { computes: self.computes.clone(), compute }))
     }
 

@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, OptionFuture, Shared};
 use silt_base::waits::{self, Waits};
 use silt_base::{Error, ErrorKind, Lsn, Result};
 use silt_wire::ComputeMode;
-use silt_wire::protocol::compute::ComputeInfo;
+use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
 
 use super::spec::{StartOptions, Storage};
 use super::{ComputePlan, Waker, announcements};
@@ -21,11 +21,14 @@ pub struct Launch {
     pub plan: ComputePlan,
     /// It makes progress only [`beside`] the commit, after [`Waker::warm`], and while it is awaited.
     storage: Shared<BoxFuture<'static, (Result<Storage>, Waits)>>,
+    /// What its host has been told beside the commit, and is told again after it.
+    early_spec: Option<ComputeSpec>,
 }
 
 impl Launch {
-    pub fn with_storage(plan: ComputePlan, storage: Storage) -> Self {
-        Self { plan, storage: ready((Ok(storage), Waits::default())).boxed().shared() }
+    pub fn started_early(plan: ComputePlan, storage: Storage, spec: ComputeSpec) -> Self {
+        let storage = ready((Ok(storage), Waits::default())).boxed().shared();
+        Self { plan, storage, early_spec: Some(spec) }
     }
 }
 
@@ -56,11 +59,11 @@ impl Waker {
     /// This does nothing yet.
     pub(super) fn prepare(&self, plan: ComputePlan) -> Launch {
         let storage = Storage::read(self.history.clone(), self.shards.clone(), plan.clone());
-        Launch { storage: waits::apart(storage).boxed().shared(), plan }
+        Launch { storage: waits::apart(storage).boxed().shared(), plan, early_spec: None }
     }
 
     /// Has page servers fetch what a compute that is committed will read.
-    pub(super) fn warm(&self, Launch { plan, storage }: &Launch) {
+    pub(super) fn warm(&self, Launch { plan, storage, .. }: &Launch) {
         let at = if plan.first_members().is_some() { plan.timeline.start } else { Lsn::MAX };
         let (residency, storage) = (self.shards.residency.clone(), storage.clone());
         tokio::spawn(async move {
@@ -149,6 +152,16 @@ impl Waker {
         })
     }
 
+    async fn read_spec(&self, launch: &Launch, options: StartOptions) -> Result<ComputeSpec> {
+        let (storage, took) = launch.storage.clone().await;
+        waits::add(took);
+        let version = match self.version.current() {
+            Some(version) => version,
+            None => self.version.read().await?,
+        };
+        self.spec(version, &launch.plan, storage?, options)
+    }
+
     async fn start(&self, launch: &Launch, options: StartOptions) -> Result<Outcome> {
         let plan @ ComputePlan { compute, timeline, label, .. } = &launch.plan;
         if plan.mode == ComputeMode::Writer && timeline.announcement.is_none() {
@@ -156,9 +169,10 @@ impl Waker {
             let announced = self.history.search.announce_writer(timeline, is_first).await;
             announced.map_err(|error| error.context(format_args!("start {label}")))?;
         }
-        let (storage, took) = launch.storage.clone().await;
-        waits::add(took);
-        let spec = self.spec(plan, storage?, options).await?;
+        let spec = match &launch.early_spec {
+            Some(spec) => spec.clone(),
+            None => self.read_spec(launch, options).await?,
+        };
         let host = self.computes.host(compute);
         let error = match self.nodes.unless_down(compute.host, host.start(spec)).await {
             Ok(info) => return Ok(Outcome::Running(info)),

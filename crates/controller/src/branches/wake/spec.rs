@@ -52,8 +52,9 @@ pub struct StartOptions {
 }
 
 impl Waker {
-    pub(super) async fn spec(
+    pub(super) fn spec(
         &self,
+        version: ClusterVersion,
         plan: &ComputePlan,
         Storage { lineage, routes, is_from_0_1 }: Storage,
         StartOptions { may_decline, awaits_announcement }: StartOptions,
@@ -71,10 +72,6 @@ impl Waker {
         let stand_ins = match is_fork && plan.first_members().is_some() {
             true => self.shards.stand_ins(&lineage, &routes, host),
             false => Vec::new(),
-        };
-        let version = match self.version.current() {
-            Some(version) => version,
-            None => self.version.read().await?,
         };
         Ok(ComputeSpec {
             id,

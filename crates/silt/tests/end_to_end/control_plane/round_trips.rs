@@ -104,7 +104,7 @@ async fn a_controller_acts_on_nothing_that_another_has_changed_since_it_last_loo
     let taken = second.create_branch("shop", &started("c")).await;
     assert_eq!(taken.unwrap_err().kind(), ErrorKind::Conflict);
 
-    for action in ["create", "delete", "url"] {
+    for action in ["create", "delete", "url", "authority"] {
         let made = cluster.json("token create --tenant shop").await;
         let tenant = second.with_token(made["secret"].as_str());
         let name = format!("by-token-{action}");
@@ -113,6 +113,7 @@ async fn a_controller_acts_on_nothing_that_another_has_changed_since_it_last_loo
         let outcome = match action {
             "delete" => tenant.delete_branch("shop", &name).await,
             "url" => tenant.url("shop", &name, Default::default()).await.map(drop),
+            "authority" => tenant.authority("shop").await.map(drop),
             _ => tenant.create_branch("shop", &started("late")).await.map(drop),
         };
         assert_eq!(outcome.unwrap_err().kind(), ErrorKind::Denied);

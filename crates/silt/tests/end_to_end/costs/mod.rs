@@ -46,6 +46,8 @@ const COSTS: &[Row] = &[
 
     ("a drop",                              [     3,      5,      0,   1,   0,      0]),
 
+    ("a run's question for the authority",  [     0,      1,      0,   0,   0,      0]),
+
     ("a started fork, to its first answer", [     7,      2,      0,   4,  11,     60]),
 ];
 
@@ -136,6 +138,7 @@ async fn started_fork(meter: &mut Meter, name: &str) {
     let (api, monitors) = (meter.cluster.api().await, meter.monitors.clone());
     let fork = CreateBranch::fork(name, "main");
     let wanted = CreateBranch { start: true, ttl_seconds: Some(600), ..fork };
+    meter.count("a run's question for the authority", api.authority("shop")).await.unwrap();
     let starts = monitors.ended("start_ahead").await;
     let to_first_answer = async {
         let (fork, confirmation) = api.begin_fork("shop", &wanted).await.unwrap();
