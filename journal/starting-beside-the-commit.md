@@ -8,15 +8,15 @@ its confirmation (32 ms), the client's login with its look-up (26 ms), and the b
 
 ## What each change gains
 
-The milliseconds are those of a prototype without safety checks, at 2 ms. **The finished code has not been timed at that distance**, since the machine was shared. The counts are of the finished code.
+The milliseconds are those of a prototype without safety checks, at 2 ms. **The finished code has not been timed at that distance**, since the machine was shared. The counts are of the finished code; the earlier ones in the last three rows are read from the code.
 
 | Change | Prototype, ms | Round trips, as counted |
 |---|---|---|
 | The host starts Postgres beside the commit | 10 | Postgres's start, up to its first checkpoint, waits for neither the commit nor the election |
 | The fork is answered before its witnesses, and its sessions wait at a gate | 18 | the answer: 6 → 3 |
 | The gateway is sent the look-up | 10 | the login: 4 → 1 |
-| A sleeping parent's slot is not read again | 6 | such a fork: SLEEP |
-| A commit's reply brings the edition up to date | | a raise after another controller's: 4 or 5 requests to etcd → 2 |
+| A sleeping parent's slot is not read again | 6 | such a fork: 7 → 6 |
+| A commit's reply brings the edition up to date | | a raise after another controller's: 5 requests to etcd → 2 |
 | The authority is given on guessed rows | | `silt run`'s second request: 2 → 1 |
 
 They gain only together. In the prototype, the host's half alone gained 2 ms and the client's 9, since each chain hid the other.
@@ -72,12 +72,20 @@ If the witnesses fall silent just after an early answer, the run's command has b
 
 ## The catalog's load
 
-Requests to etcd for each run, less those of an idle cluster, were 131 reads and 23 transactions before, and READS after. A confirmed read counts twice. The aim of 30 and 6 is far off. What is left, roughly:
+etcd's log of requests gave these for each run, less those of an idle cluster, with a run every 1.5 to 2 s. A confirmed read counts twice.
+
+| | Reads | Transactions |
+|---|---|---|
+| Release 0.3 | 131 | 23 |
+| With the changes above, in two turns | 114, 116 | 26, 26 |
+
+**The aim of 30 and 6 is missed.** The transactions that differ are acceptors' marks and the raises after them, which go by time. Two later changes should save 12 more reads, and were not measured:
+the fork's record takes its rows from the plan, and a reclaim asks only once whether its timeline is unreachable. What was left before those, roughly:
 
 | Part | Reads | Transactions | What would remove it |
 |---|---|---|---|
 | Acceptors' marks, the raises that follow them and other background commits, and the checks of each copy | 50 | 12 | They go by time, not by runs, so a busy cluster spreads them over more |
 | The fork and the drop, with their two raises | 15 | 5 | one commit for a drop |
 | Deleting `unconfirmed/` marks | 6 | 3 | doing it in the next raise, for which reads would wait longer |
-| The announcement and its record | 12 | 1 | taking the rows from the fork's plan |
+| The announcement and its record | 12 | 1 | recording it with a later commit |
 | The end of the lease, and the reclaim | 25 | 3 | reclaiming in batches |

@@ -9,4 +9,4 @@ running controller that had just taken the task, the sweep found the row and del
 
 **Test.** `a_sweep_that_another_catalog_queued_spares_a_timeline_that_is_alive`.
 
-**Cost.** One read of the catalog for each reclaim.
+**Cost.** One read of the catalog for each sweep.

@@ -79,7 +79,7 @@ impl Reclaimer {
         // A page server that misses this drops the timeline once it has been idle.
         self.shards.forget(reference.tenant, Some(timeline.id)).await.ok();
         self.delete_uploads(objects, &timeline).await?;
-        self.sweep_in(objects, reference).await?;
+        self.delete_folders(objects, reference).await?;
         let first_members = first_members_path(reference.tenant, reference.id);
         match objects.delete(&first_members).await.map_err(classify) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
@@ -102,18 +102,16 @@ impl Reclaimer {
     /// A missing row does not prove that: a restored catalog lacks later timelines too. But those
     /// still have their first members in object storage, which a reclaim deletes before the row.
     pub async fn sweep(&self, timeline: TimelineRef) -> Result<()> {
-        self.sweep_in(self.deletions.pass().await?, timeline).await
-    }
-
-    async fn sweep_in(&self, objects: &Objects, timeline: TimelineRef) -> Result<()> {
+        let objects = self.deletions.pass().await?;
         let is_wanted = match self.rows.get(&Timeline::at(timeline)).await? {
             // The task may come from a catalog that has been replaced since.
             Some(row) => !self.history.is_unreachable(&row).await?,
             None => self.history.search.first_members(timeline).await?.is_some(),
         };
-        if is_wanted {
-            return Ok(());
-        }
+        if is_wanted { Ok(()) } else { self.delete_folders(objects, timeline).await }
+    }
+
+    async fn delete_folders(&self, objects: &Objects, timeline: TimelineRef) -> Result<()> {
         self.delete_objects(objects, &server_logs::prefix(timeline)).await?;
         self.delete_objects(objects, &read_profile_prefix(timeline.tenant, timeline.id)).await?;
         self.delete_objects(objects, &timeline_prefix(timeline.tenant, timeline.id)).await?;

@@ -86,8 +86,25 @@ impl WalSearch {
         timeline: &Timeline,
         branch: Option<&str>,
     ) -> Result<()> {
-        let Some(members) = &timeline.membership else { return Ok(()) };
+        if timeline.membership.is_none() {
+            return Ok(());
+        }
         let record = Box::pin(BranchRecord::read(&self.rows, timeline, branch)).await?;
+        self.put_first_members(timeline, record).await
+    }
+
+    /// The same for a fork whose rows are known from the commit that has just made it.
+    pub async fn store_first_members_of_fork(&self, record: BranchRecord) -> Result<()> {
+        let timeline = record.timeline.clone();
+        self.put_first_members(&timeline, record.if_still_named(&self.rows).await?).await
+    }
+
+    async fn put_first_members(
+        &self,
+        timeline: &Timeline,
+        record: Option<BranchRecord>,
+    ) -> Result<()> {
+        let Some(members) = &timeline.membership else { return Ok(()) };
         let path = first_members_path(timeline.tenant.id, timeline.id);
         let object = members_object::encode(&path, members, record.as_ref());
         // An old catalog adopts no fork without its parent, whose own put may have failed.

@@ -31,7 +31,7 @@ impl BranchRecord {
         timeline: &Timeline,
         name: Option<&str>,
     ) -> Result<Option<Self>> {
-        let is_its = |branch: &Branch| branch.timeline == timeline.id && !branch.is_reserved();
+        let is_its = |branch: &Branch| is_name_of(timeline, branch);
         let branch = async {
             match name {
                 Some(name) => rows.get(&Branch::at(timeline.tenant.id, name)).await,
@@ -69,6 +69,12 @@ impl BranchRecord {
         }))
     }
 
+    /// With the branch's present row. `None` if the timeline has lost its name since.
+    pub async fn if_still_named(self, rows: &Rows) -> Result<Option<Self>> {
+        let now = rows.get(&self.branch.key()).await?;
+        Ok(now.filter(|it| is_name_of(&self.timeline, it)).map(|branch| Self { branch, ..self }))
+    }
+
     /// A format byte, CBOR as in the catalog, and a checksum.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = vec![FORMAT];
@@ -83,4 +89,8 @@ impl BranchRecord {
             _ => Err(Error::damaged("the branch's record is damaged, or of an unknown format")),
         }
     }
+}
+
+fn is_name_of(timeline: &Timeline, branch: &Branch) -> bool {
+    branch.timeline == timeline.id && !branch.is_reserved()
 }

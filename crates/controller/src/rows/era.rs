@@ -177,9 +177,13 @@ impl Eras {
 
     /// Stores these eras as `heir`'s.
     pub fn inherit(self, transaction: &Transaction, heir: &Timeline) {
-        if !self.eras.is_empty() || !self.gaps.is_empty() {
-            transaction.put(&self.passed_to(heir.id, heir.start));
-        }
+        self.inherited_by(heir).inspect(|row| transaction.put(row));
+    }
+
+    /// The row that [`Self::inherit`] stores, if it stores one.
+    pub fn inherited_by(self, heir: &Timeline) -> Option<Self> {
+        (!self.eras.is_empty() || !self.gaps.is_empty())
+            .then(|| self.passed_to(heir.id, heir.start))
     }
 
     /// The same after a rescue. `heir` has all commits through `end`, even if it starts earlier,

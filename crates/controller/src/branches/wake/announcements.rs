@@ -19,7 +19,7 @@ use silt_objects::{delete_all, first_members_path};
 use tokio::time::timeout;
 
 use crate::rollback::WalSearch;
-use crate::rows::{Announcement, Decision, Pin, Row, Timeline};
+use crate::rows::{Announcement, BranchRecord, Decision, Pin, Row, Timeline};
 
 /// For requests that read the row just before it changed.
 const REMEMBERED_FOR: Duration = Duration::from_secs(1);
@@ -56,20 +56,30 @@ impl Announcements {
         let shared = OptionFuture::from(under_way.map(|it| timeout(SHARED_FOR, it))).await;
         let (outcome, took) = match shared {
             Some(Ok(made @ (Ok(()), _))) => made,
-            _ => self.begin(timeline, branch, None).await,
+            _ => self.begin(timeline, branch.map(str::to_owned), None).await,
         };
         waits::add(took);
         outcome
     }
 
-    /// Makes the announcement in the background. Later logins share this attempt.
-    pub(super) fn begin(
+    /// Makes the announcement of a fork that was committed with its writer, in the background.
+    pub(super) fn begin_for_fork(
+        self: &Arc<Self>,
+        fork: BranchRecord,
+        made_by: Decision,
+    ) -> Outcome {
+        let (timeline, name) = (fork.timeline.clone(), fork.branch.name.clone());
+        self.begin(&timeline, Some(name), Some((fork, made_by)))
+    }
+
+    /// Later logins share this attempt.
+    fn begin(
         self: &Arc<Self>,
         timeline: &Timeline,
-        branch: Option<&str>,
-        made_by: Option<Decision>,
+        branch: Option<String>,
+        fork: Option<(BranchRecord, Decision)>,
     ) -> Outcome {
-        let branch = branch.map(str::to_owned);
+        let (fork, made_by) = fork.unzip();
         let (search, row, name) = (self.search.clone(), timeline.clone(), branch.clone());
         let puts_later = search.may_store_members_later(timeline);
         let announce = waits::apart(async move {
@@ -80,7 +90,15 @@ impl Announcements {
         });
         let outcome = announce.boxed().shared();
         self.own.lock().insert(timeline.id, outcome.clone());
-        tokio::spawn(self.clone().record(timeline.clone(), branch, outcome.clone(), puts_later));
+        let (search, row) = (self.search.clone(), timeline.clone());
+        let put = async move {
+            match fork {
+                _ if !puts_later => Ok(()),
+                Some(fork) => search.store_first_members_of_fork(fork).await,
+                None => search.store_first_members(&row, branch.as_deref()).await,
+            }
+        };
+        tokio::spawn(self.clone().record(timeline.clone(), outcome.clone(), put));
         outcome
     }
 
@@ -88,15 +106,12 @@ impl Announcements {
     async fn record(
         self: Arc<Self>,
         timeline: Timeline,
-        branch: Option<String>,
         outcome: Outcome,
-        puts_later: bool,
+        put_members: impl Future<Output = Result<()>>,
     ) {
         let (key, rows) = (&timeline.key(), self.search.rows.speculative());
         let record = async {
-            if puts_later {
-                self.search.store_first_members(&timeline, branch.as_deref()).await?;
-            }
+            put_members.await?;
             let record = rows.transact(|transaction| async move {
                 let Some(row) = transaction.get(key).await? else { return Ok(true) };
                 let is_ended = row.is_ended;

@@ -42,10 +42,10 @@ use crate::admission::Admitted;
 use crate::cluster::hosts::{self, PlacementHints};
 use crate::cluster::{Memberships, Nodes, Shards};
 use crate::computes::Computes;
-use crate::history::History;
+use crate::history::{self, History};
 use crate::metrics::METRICS;
 use crate::migrations::VersionKeeper;
-use crate::rows::{Branch, Decision, RequestId, Rows, Tenant};
+use crate::rows::{Branch, BranchRecord, Decision, RequestId, Rows, Tenant};
 
 /// Long enough for a silent host to be found down, and shorter than a gateway waits.
 const WAKE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -107,7 +107,7 @@ pub struct Forked {
 struct CommittedFork {
     branch: Branch,
     /// Set if this request has recorded one.
-    writer: Option<Launch>,
+    writer: Option<(Launch, BranchRecord)>,
     /// Set if that writer's host is starting it already.
     early: Option<EarlyStart>,
     /// Whether the writer's host has missed a ping meanwhile.
@@ -131,7 +131,7 @@ impl Waker {
         let CommittedFork { branch, writer, early, is_host_silent, may_lack_unlogged_rows } =
             self.record_fork(request).await?;
         METRICS.fork_seconds.observe(began.elapsed().as_secs_f64());
-        let Some(launch) = writer else {
+        let Some((launch, record)) = writer else {
             // This may be a repeat of a request whose controller has failed, and its zone with it.
             let home = hosts::home(&self.nodes.roster(), tenant.facts.id);
             if let Some(home) = home.filter(|_| wanted.start) {
@@ -139,7 +139,7 @@ impl Waker {
             }
             return Ok(Forked { branch, host: None, may_lack_unlogged_rows });
         };
-        let ComputePlan { compute, timeline, .. } = &launch.plan;
+        let ComputePlan { compute, .. } = &launch.plan;
         let host = compute.host;
         if is_host_silent && self.has_other_host(Some(tenant.facts.postgres), &[host]) {
             // Nothing ties the fork to it, unless a repeat of this request has got further.
@@ -149,7 +149,7 @@ impl Waker {
         // So one round to the catalog's witnesses confirms both the fork and its acceptors.
         let decision = Decision(self.rows.commits());
         decision.note();
-        let announcement = self.announcements.begin(timeline, Some(&branch.name), Some(decision));
+        let announcement = self.announcements.begin_for_fork(record, decision);
         if let Some(early) = early {
             early.keep();
         }
@@ -196,6 +196,9 @@ impl Waker {
             };
 
             commit::write_fork(&transaction, &self.nodes.roster(), request, &fork);
+            // This has been read. The point's own copy may be stricter than the row.
+            let record =
+                fork.record(history::row_of(&read_in, fork.point.timeline.reference()).await?);
             early_starts += 1;
             let storage = storage.filter(|_| early_starts <= EARLY_STARTS_MAX).map(|it| *it);
             let (writer, early) = fork.writer.map(|plan| self.start_early(plan, storage)).unzip();
@@ -220,7 +223,7 @@ impl Waker {
                 }
                 return Ok(CommittedFork {
                     branch: fork.branch,
-                    writer,
+                    writer: writer.zip(record),
                     early: early.flatten(),
                     is_host_silent,
                     may_lack_unlogged_rows,

@@ -1,12 +1,15 @@
 //! A run's fork is started beside its commit, and is answered and logged in to before it is confirmed.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use silt_api::{Branch, Client, ClientOptions, Confirmation, CreateBranch, CreateTenant};
+use silt_api::{At, Branch, Client, ClientOptions, Confirmation, CreateBranch, CreateTenant};
 use silt_base::ErrorKind::{Denied, Superseded, Unavailable};
-use silt_testkit::{Builder, Cluster, PATIENCE, Session, eventually, send_signal, until};
+use silt_testkit::{
+    Builder, Cluster, PATIENCE, Session, eventually, files_under, send_signal, until,
+};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -173,6 +176,32 @@ async fn a_fork_that_a_restored_catalog_lacks_has_answered_nobody() {
     let has_stopped = |line: &str| line.contains("stopped") && line.contains(&fork.name);
     until("its compute has gone", async || cluster.log_of("compute-1").lines().any(has_stopped))
         .await;
+}
+
+#[tokio::test]
+async fn an_old_catalog_adopts_a_fork_from_the_rows_that_its_plan_had() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let past = Some(At::Position(shop.write("main", 1).await));
+    shop.write("main", 2).await;
+    shop.copy_catalog("catalog.redb", "old").await;
+    shop.cluster.start_node(CONTROLLER).await;
+    shop.until_witnessed_by(&[]).await;
+    let fork = shop.api.create_branch("shop", &CreateBranch { at: past, ..started("run") }).await;
+    let fork = fork.unwrap();
+    shop.write("run", 3).await;
+    let records = || files_under(&shop.cluster.dir().join("objects/first-members"));
+    let is_its = |path: &PathBuf| path.ends_with(fork.timeline.to_string());
+    until("its record is stored", async || records().iter().any(is_its)).await;
+    // The old catalog lacks this compute's lease, and would end it under the next session.
+    shop.cool(&["run"]).await;
+
+    shop.copy_catalog("old", "catalog.redb").await;
+    let lost = shop.expect_refusal().await;
+    let mut start = shop.cluster.command("node start controller-1");
+    silt_testkit::run(start.env("SILT_LOST_CATALOG_EDITION", lost)).await.success();
+    let adopted = shop.api.branch("shop", "run").await.unwrap();
+    assert_eq!((adopted.id, adopted.forked_at), (fork.id, fork.forked_at));
+    assert_eq!(shop.steps("run").await, "1,3");
 }
 
 /// The second controller forks from rows that the first has changed since.

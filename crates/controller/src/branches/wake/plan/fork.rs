@@ -13,7 +13,7 @@ use crate::cluster::hosts::PlacementHints;
 use crate::cluster::roster::Roster;
 use crate::history::Point;
 use crate::rollback::Verified;
-use crate::rows::{Branch, Eras, PreviousHistory, Slot, Tenant, Timeline};
+use crate::rows::{Branch, BranchRecord, Eras, Holder, PreviousHistory, Slot, Tenant, Timeline};
 
 /// `silt run` gives its fork no more than this at a time.
 const RUN_TIME_TO_LIVE_MAX: Duration = Duration::from_hours(1);
@@ -31,6 +31,21 @@ pub struct ForkPlan {
     pub needs_moment: bool,
     /// `None` unless the request wants one, and there is a host and a majority of acceptors for it.
     pub writer: Option<ComputePlan>,
+}
+
+impl ForkPlan {
+    /// Its rows as the commit leaves them, if it has a writer.
+    pub fn record(&self, parent: Timeline) -> Option<BranchRecord> {
+        Some(BranchRecord {
+            tenant: self.tenant.clone(),
+            branch: self.branch.clone(),
+            timeline: self.writer.as_ref()?.timeline.clone(),
+            eras: self.eras.clone().inherited_by(&self.timeline),
+            pin: Some(self.point.pin(Holder(self.timeline.id.0))),
+            parent: Some(parent),
+            loaded_for: None,
+        })
+    }
 }
 
 /// Plans a fork. `controller` is the one that will call the writer's host.
