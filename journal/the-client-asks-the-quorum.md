@@ -58,7 +58,7 @@ Forty inserts that commit by themselves now ask for no round. After the client's
 and for a second round beside the backend's start. It waits for no controller.
 
 **What is left.** libpq sends a `Bind` of over 8 kB before its `Execute`. If the backend reads the two apart, the executor has already started, and the reply waits for a new round, as on a direct connection.
-That hit half of such requests at 9 kB. A session that begins while its branch moves to other acceptors gets no pass, and stays an ordinary one.
+That hit half of such requests at 9 kB.
 
 **Tests.** Each case of `compute/thaws` runs directly and through a forwarder. A forwarder with the planted bug `forwarder-skips-its-round` gets a stale row there after a takeover, a rotation, a reset
 and a deletion, and an honest one gets none. No test stops a kernel's clocks.

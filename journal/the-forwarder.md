@@ -45,4 +45,4 @@ and 2.3 waits. A reply is copied once between the two TLS sessions, and a `Hold`
 
 ## Left out
 
-A session that began without a pass never gets one. Sessions do not share a fallback's round, since the switch of `Hold`s is for one session.
+Sessions do not share a fallback's round, since the switch of `Hold`s is for one session.

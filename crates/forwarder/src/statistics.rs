@@ -77,7 +77,7 @@ impl Counters {
 
     pub fn note_session(&self, session: &Session, wanted_pass: bool) {
         self.sessions.fetch_add(1, Relaxed);
-        if let (Err(why), true) = (&session.admission, wanted_pass) {
+        if let (Err(why), true) = (session.pass(), wanted_pass) {
             self.note_slowness(why.to_string());
         }
     }
@@ -97,7 +97,7 @@ impl Counters {
     }
 
     /// Behind a firewall each new session would wait for the term ports once. But a session that
-    /// begins without a pass stays slow, so a silence after any answer is taken for a passing one.
+    /// begins without a pass is slow at first, so a silence after any answer is taken for a passing one.
     pub fn may_reach_term_ports(&self) -> bool {
         self.has_heard_term_ports.load(Relaxed)
             || self.silent_since.lock().is_none_or(|since| since.elapsed() > SILENCE_LASTS)

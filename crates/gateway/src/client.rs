@@ -93,7 +93,7 @@ pub async fn serve(
             let reply = client.encrypt(&who.reply).ok()?;
             let attach = pin!(async {
                 let run = gateway.runs.note_session(&who.credential.login);
-                Ok((Attached::start(&gateway, can_hand_over, &who, startup, false).await?, run))
+                Ok((Attached::start(&gateway, can_hand_over, &who, startup, None).await?, run))
             });
             send_during(client.socket(), &reply, attach).await.ok()?
         };

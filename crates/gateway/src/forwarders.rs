@@ -4,10 +4,12 @@
 //! while it waits. It then opens nothing, because that ends the branch's computes, and a controller
 //! checks the password again before it starts another.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use silt_base::{Error, ErrorKind, Result, waits};
 use silt_login::forwarding::{Answer, Ask, BYTES_MAX, EXTENSION, TAG};
+use silt_login::steps::SIGN_OF_LIFE_INTERVAL;
 use silt_wire::Role;
 use silt_wire::protocol::compute::{self, SessionName};
 use silt_wire::protocol::control::Login;
@@ -35,8 +37,9 @@ pub async fn serve(gateway: &Gateway, mut client: Client, mut who: Authenticated
         }
         let run = gateway.runs.note_session(&who.credential.login);
         let attach =
-            Attached::start(gateway, client.can_be_handed_over(), &who, startup, wants_pass);
-        let mut session = waits::operation("forwarded_login", attach).await?;
+            Attached::start(gateway, client.can_be_handed_over(), &who, startup, Some(wants_pass));
+        let attach = waits::operation("forwarded_login", attach);
+        let mut session = with_signs_of_life(gateway, &mut client, attach).await?;
         // The gateway says this, and not the backend, which runs the tenant's code.
         let begun = Answer::Begun(session.admission.take()).to_message();
         send(&mut client.stream, &begun.encode()).await.map(|()| Some((session, run)))
@@ -45,6 +48,24 @@ pub async fn serve(gateway: &Gateway, mut client: Client, mut who: Authenticated
         Ok(Some((session, _run))) => session.run(client, &who.credential.login).await,
         Ok(None) => {}
         Err(error) => refuse(client, &error).await,
+    }
+}
+
+/// Keeps the forwarder from beginning the same session elsewhere while a wake is slow. A gateway that
+/// reaches no controller stays silent, since another may do better.
+async fn with_signs_of_life<T>(
+    gateway: &Gateway,
+    client: &mut Client,
+    attach: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let mut attach = pin!(attach);
+    loop {
+        if let Ok(attached) = timeout(SIGN_OF_LIFE_INTERVAL, &mut attach).await {
+            return attached;
+        }
+        if !gateway.node.controllers().are_all_unfit() {
+            send(&mut client.stream, &Answer::Waiting.to_message().encode()).await?;
+        }
     }
 }
 

@@ -55,12 +55,13 @@ enum Path {
 }
 
 impl<'a> Attached<'a> {
+    /// `wants_pass` is `None` unless the client is a forwarder.
     pub async fn start(
         gateway: &'a Gateway,
         can_hand_over: bool,
         who: &Authenticated,
         startup: Startup,
-        wants_pass: bool,
+        wants_pass: Option<bool>,
     ) -> Result<Self> {
         let Authenticated { credential, role, info, .. } = who;
         let _slot = take_place(gateway, &credential.login)?;
@@ -73,7 +74,8 @@ impl<'a> Attached<'a> {
             is_tenants,
             is_app_ordinary: credential.is_app_ordinary,
             wants_ticket: true,
-            wants_pass,
+            is_forwarded: wants_pass.is_some(),
+            wants_pass: wants_pass == Some(true),
             client: Some(info.clone()),
         };
         let (placement, host, path, admission) = loop {

@@ -35,7 +35,7 @@ pub enum Ask {
 /// From a gateway, which may instead send a fatal error and hang up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
-    /// All that follows is the backend's. Without an admission, that has no `Hold`.
+    /// All that follows is the backend's. Without a pass, that has no `Hold` until one is asked for.
     Begun(Option<Admission>),
     /// A quorum that was asked after the [`Ask::Confirm`] has confirmed the compute's term.
     Confirmed(Option<Pass>),
@@ -43,6 +43,8 @@ pub enum Answer {
     Over(String),
     /// The host or its quorum has not answered, for this reason. A later attempt may succeed.
     Unconfirmed(String),
+    /// The gateway is alive, and the compute is slow to start. Another answer follows.
+    Waiting,
 }
 
 impl Ask {

@@ -14,7 +14,7 @@ use crate::tls::{Client, ClientStream, Negotiation, begins_with_handshake};
 
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Well within the `connect_timeout` of a URL.
-const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(500);
+pub const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What a server that has a certificate demands of its clients.
 #[derive(Clone, Copy, PartialEq, Eq)]

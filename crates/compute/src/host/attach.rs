@@ -48,7 +48,9 @@ pub async fn attach(
     };
     let inbox = request.wants_ticket.then(Inbox::open).and_then(Result::ok);
     let ticket = inbox.as_ref().map(Inbox::ticket);
-    let admission = request.wants_pass.then(|| forwarding::admit(entry, place, &mut session));
+    let admission = request
+        .is_forwarded
+        .then(|| forwarding::admit(entry, place, &mut session, request.wants_pass));
     accept_session(&mut gateway, &request, ticket, admission.flatten()).await?;
     if !request.is_tenants {
         name_superuser(&mut request.packet);

@@ -7,15 +7,17 @@ use silt_wire::term_port::Pass;
 use super::roster::Entry;
 use crate::session::{Session, over};
 
-/// Marks a session that has just been admitted, unless its compute has no pass to give.
+/// Names a session that has just been admitted. One that gets no pass now can ask for it later.
 pub fn admit(
     entry: &Entry,
     (host, id): (NodeName, ComputeId),
     session: &mut Session,
+    wants_pass: bool,
 ) -> Option<Admission> {
     let compute = entry.compute()?;
-    let pass = compute.wal.pass()?;
+    let pass = wants_pass.then(|| compute.wal.pass()).flatten();
     let (secret, number) = (compute.sessions.forwarded.secret, session.mark_forwarded());
+    compute.sessions.forwarded.set_holds(number, pass.is_some());
     Some(Admission { name: SessionName { host, compute: id, secret, number }, pass })
 }
 

@@ -26,11 +26,10 @@ impl Forwarded {
         Self { secret: rand::random(), rounds, control, slots: Mutex::default() }
     }
 
-    /// Marks the session in `slot`, and returns its number.
+    /// Returns a number for the session in `slot`, which takes no `Hold`s yet.
     pub(super) fn add(&self, slot: usize) -> u64 {
         let number = rand::random();
         self.slots.lock().insert(number, slot);
-        self.set_holds(number, true);
         number
     }
 
@@ -61,6 +60,8 @@ mod tests {
         let is_marked = || control.sessions[3].takes_holds.load(Relaxed) != 0;
         let forwarded = Forwarded::new(control.clone());
         let number = forwarded.add(3);
+        assert!(!is_marked());
+        forwarded.set_holds(number, true);
         assert!(is_marked());
         forwarded.remove(number);
         forwarded.set_holds(number, true);

@@ -180,7 +180,7 @@ impl Sessions {
 }
 
 impl Session {
-    /// Lets the backend send `Hold`s, and returns the session's number among the [`Forwarded`].
+    /// Returns the session's number among the [`Forwarded`], by which its `Hold`s are switched on.
     pub fn mark_forwarded(&mut self) -> u64 {
         *self.forwarded.get_or_insert_with(|| self.sessions.forwarded.add(self.slot))
     }

@@ -51,7 +51,7 @@ pub async fn run(
     lanes::adopt_socket(client.socket())?;
     lanes::adopt_socket(socket_of(&mut stream))?;
     let server_socket = socket_of(&mut stream).as_fd().try_clone_to_owned()?;
-    let rounds = admission.ok().filter(|_| !skips_rounds);
+    let rounds = admission.ok().filter(|_| upstream.has_rounds() && !skips_rounds);
     let rounds = rounds.map(|it| Rounds::new(it, upstream, counters));
     let mut relay = Relay {
         client: Peer::new(&mut client.stream),

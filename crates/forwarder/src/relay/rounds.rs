@@ -31,7 +31,7 @@ pub struct Rounds {
     upstream: Arc<Upstream>,
     counters: Arc<Counters>,
     name: SessionName,
-    /// `None` if this machine has no socket for them, as when it lacks IPv6. That is like a silence.
+    /// `None` without a pass, or a socket for it, as when this machine lacks IPv6. That is like a silence.
     ports: Option<TermPorts>,
     addresses: String,
     /// One for each `Hold` that is not released, in order.
@@ -62,28 +62,34 @@ impl Rounds {
         upstream: Arc<Upstream>,
         counters: Arc<Counters>,
     ) -> Self {
-        Self {
+        let mut rounds = Self {
             upstream,
             counters,
             name,
-            addresses: addresses(&pass),
-            ports: TermPorts::open(pass, Pace::Client).ok(),
+            addresses: String::new(),
+            ports: None,
             held: VecDeque::new(),
             wal_end: Lsn::ZERO,
             fallback: None,
             misses: 0,
             detour_ends: None,
             next_detour: DETOUR_MIN,
+        };
+        match pass {
+            Some(pass) => rounds.use_pass(pass),
+            None => rounds.detour_ends = Some(Instant::now() + DETOUR_MIN),
         }
+        rounds
     }
 
     /// Call this after each read from the client, and before those bytes are sent on.
     pub fn note_request(&mut self) {
-        let Some(ports) = &mut self.ports else { return };
-        ports.ask();
+        if let Some(ports) = &mut self.ports {
+            ports.ask();
+        }
         if self.fallback.is_none() && self.detour_ends.is_some_and(|end| Instant::now() >= end) {
             // Ports that are still silent may have been replaced, so this brings a new pass anyway.
-            let wants_holds = !ports.is_silent();
+            let wants_holds = self.ports.as_ref().is_some_and(|ports| !ports.is_silent());
             self.ask_host(wants_holds);
         }
     }
@@ -146,12 +152,22 @@ impl Rounds {
         if !wants_holds {
             self.next_detour = DETOUR_MAX.min(2 * self.next_detour);
         }
-        if let Some((pass, ports)) = pass.zip(self.ports.as_mut()) {
-            self.addresses = addresses(&pass);
-            // The old pass then stays, which costs only more fallbacks.
-            let _ = ports.renew(pass);
+        if let Some(pass) = pass {
+            self.use_pass(pass);
         }
         Ok(covers)
+    }
+
+    /// One that cannot be used costs only more fallbacks.
+    fn use_pass(&mut self, pass: Pass) {
+        self.addresses = addresses(&pass);
+        if let Some(ports) = &mut self.ports {
+            let _ = ports.renew(pass);
+        } else if let Ok(mut ports) = TermPorts::open(pass, Pace::Client) {
+            // What is held has had no round so far.
+            self.held.iter_mut().for_each(|held| held.round = ports.fresh_round());
+            self.ports = Some(ports);
+        }
     }
 
     fn fall_back(&mut self, why: Unconfirmed) {
@@ -191,7 +207,7 @@ pub async fn check_term_ports(upstream: &Arc<Upstream>) -> Result<()> {
     /// A first round has little patience, since it knows nothing of the distance.
     const PATIENCE: Duration = Duration::from_secs(2);
     let session = upstream.begin(upstream.plain_startup(), true).await;
-    let pass = session.map_err(Error::unavailable)?.admission.map_err(Error::unavailable)?.pass;
+    let pass = session.map_err(Error::unavailable)?.pass().map_err(Error::unavailable)?.clone();
     let (addresses, deadline) = (addresses(&pass), Instant::now() + PATIENCE);
     let mut ports = TermPorts::open(pass, Pace::Client)?;
     loop {

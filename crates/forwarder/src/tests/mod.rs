@@ -214,6 +214,37 @@ async fn silent_term_ports_cost_one_fallback_and_are_used_again_once_they_answer
 }
 
 #[tokio::test]
+async fn a_session_that_began_without_a_pass_gets_one_later() {
+    let mut stage = stage().await;
+    stage.has_passes = false;
+    let mut ends = stage.connect().await;
+    let acceptors = std::mem::take(&mut stage.acceptors);
+    let session = async {
+        for has_ports in [false, true] {
+            let (wants_holds, login) = tokio::select! {
+                asked = stage.next_fallback() => asked,
+                never = async {
+                    loop {
+                        ends.request().await;
+                        sleep(Duration::from_millis(100)).await;
+                    }
+                } => never,
+            };
+            assert_eq!(wants_holds, has_ports);
+            stage.answer(login, stage.confirmed()).await;
+        }
+        ends.request().await;
+        ends.reply(&[hold(true), ready()]).await;
+        assert_eq!(ends.seen().await, "Z");
+    };
+    tokio::select! {
+        done = timeout(Duration::from_secs(20), session) => done.unwrap(),
+        _ = join_all(acceptors.iter().map(Acceptor::agree_for_ever::<()>)) => {}
+    }
+    assert_eq!(stage.forwarder.statistics().term_ports.count, 1);
+}
+
+#[tokio::test]
 async fn a_held_flood_is_not_buffered_and_stops_no_request() {
     const ROWS: usize = 1024;
     let mut stage = stage().await;

@@ -63,6 +63,8 @@ pub enum Heard {
 pub struct Stage {
     pub forwarder: Forwarder,
     pub acceptors: Vec<Acceptor>,
+    /// Whether the host has one to give as a session begins.
+    pub has_passes: bool,
     heard: UnboundedReceiver<Heard>,
     /// Takes a connection back that may bring another ask.
     idle: UnboundedSender<Heard>,
@@ -143,7 +145,7 @@ impl Stage {
         }));
         let forwarder = Forwarder::start(&url, options).await.unwrap();
         let subject = Subject { term: Term(1), membership };
-        Self { forwarder, acceptors, heard, idle, grants, subject, _gateway }
+        Self { forwarder, acceptors, has_passes: true, heard, idle, grants, subject, _gateway }
     }
 
     fn pass(&self) -> Pass {
@@ -179,8 +181,8 @@ impl Stage {
         let admit = async {
             let (mut backend, packet, has_pass) = match heard.recv().await.unwrap() {
                 Heard::Ask(Ask::Begin { startup, wants_pass }, mut backend) => {
-                    let admission = Admission { name: session_name(), pass: self.pass() };
-                    let begun = Answer::Begun(wants_pass.then_some(admission));
+                    let pass = (wants_pass && self.has_passes).then(|| self.pass());
+                    let begun = Answer::Begun(Some(Admission { name: session_name(), pass }));
                     send(&mut backend, &begun.to_message().encode()).await.unwrap();
                     (backend, startup, wants_pass)
                 }

@@ -14,9 +14,10 @@ use tokio_util::either::Either;
 
 use super::Refusal;
 use super::tls::{Stream, Tls};
+use super::turn::Turn;
 
 /// After this long the next gateway is tried as well. It is the `connect_timeout` of a URL.
-const HEAD_START: Duration = Duration::from_secs(2);
+pub const HEAD_START: Duration = Duration::from_secs(2);
 /// For this long, a gateway that was slow to answer is tried last.
 const SUSPICION_LASTS: Duration = Duration::from_secs(10);
 
@@ -80,6 +81,16 @@ impl Gateways {
         first: Option<(GatewayId, S)>,
         attempt: impl Fn(GatewayId, Option<S>) -> F,
     ) -> Result<T, Refusal> {
+        self.race_in_turns(&Turn::default(), first, attempt).await
+    }
+
+    /// As [`Self::race`], but a head start lasts for as long as an attempt has the `turn`.
+    pub async fn race_in_turns<S, T, F: Future<Output = Result<T, Refusal>>>(
+        &self,
+        turn: &Turn,
+        first: Option<(GatewayId, S)>,
+        attempt: impl Fn(GatewayId, Option<S>) -> F,
+    ) -> Result<T, Refusal> {
         let mut untried = Vec::from_iter((0..self.list.len()).map(GatewayId));
         let mut first = first.map(|(gateway, spare)| (gateway, Some(spare)));
         let mut running = FuturesUnordered::new();
@@ -93,7 +104,12 @@ impl Gateways {
                 running.push(async move { (gateway, attempt.await) });
                 gateway
             });
+            let head_start = async {
+                sleep(HEAD_START).await;
+                drop(turn.take().await);
+            };
             tokio::select! {
+                biased;
                 Some((gateway, outcome)) = running.next() => match outcome {
                     Ok(done) => {
                         self.list[gateway.0].state.lock().suspected_at = None;
@@ -103,7 +119,7 @@ impl Gateways {
                     Err(refusal) if running.is_empty() && untried.is_empty() => return Err(refusal),
                     Err(_) => {}
                 },
-                () = sleep(HEAD_START), if latest.is_some() => {
+                () = head_start, if latest.is_some() => {
                     let GatewayId(slow) = latest.expect("it is checked above");
                     self.list[slow].state.lock().suspected_at = Some(Instant::now());
                 }

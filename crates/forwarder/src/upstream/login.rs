@@ -134,12 +134,17 @@ impl Connection {
     }
 
     /// Sends `ask`, without waiting for the end of the login.
-    pub async fn ask(&mut self, ask: &Ask) -> Result<Answer, Refusal> {
+    pub async fn ask(&mut self, ask: &Ask, on_waiting: impl Fn()) -> Result<Answer, Refusal> {
         let sent = send(&mut self.stream, &ask.to_message().encode()).await;
         // A gateway that has hung up has said why.
         self.finish().await?;
-        let answer = read(&mut self.stream).await?;
-        Ok(sent.and(Answer::from_message(&answer))?)
+        loop {
+            let answer = read(&mut self.stream).await?;
+            match sent.clone().and(Answer::from_message(&answer))? {
+                Answer::Waiting => on_waiting(),
+                answer => return Ok(answer),
+            }
+        }
     }
 
     /// Reads the rest of the login, unless that has been done.

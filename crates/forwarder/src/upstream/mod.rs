@@ -3,6 +3,7 @@
 mod gateways;
 mod login;
 mod tls;
+mod turn;
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -18,6 +19,7 @@ use silt_login::messages::{Message, Startup, encode_cancel, malformed, send};
 use silt_wire::ComputeMode;
 use silt_wire::protocol::compute::{Admission, CancelKey};
 use silt_wire::protocol::control::Login;
+use silt_wire::term_port::Pass;
 use tokio::io::AsyncReadExt;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -27,6 +29,7 @@ pub use self::gateways::GatewayId;
 use self::gateways::Gateways;
 use self::login::{Connection, Credentials};
 pub use self::tls::Stream;
+use self::turn::Turn;
 
 /// How many logins are kept ready. Each takes one of the tenant's places at a gateway.
 const SPARES: usize = 2;
@@ -60,7 +63,7 @@ pub struct Session {
     pub admission: Result<Admission, NoPass>,
 }
 
-/// Why the compute asks all of a session's rounds itself.
+/// Why the compute asks a session's rounds itself.
 #[derive(Clone, Copy, Debug)]
 pub enum NoPass {
     OlderGateway,
@@ -76,6 +79,13 @@ impl fmt::Display for NoPass {
                  release, or the branch was moving to other acceptors"
             }
         })
+    }
+}
+
+impl Session {
+    /// The pass with which it has begun.
+    pub fn pass(&self) -> Result<&Pass, NoPass> {
+        self.admission.as_ref().map_err(|why| *why)?.pass.as_ref().ok_or(NoPass::NoneGiven)
     }
 }
 
@@ -166,24 +176,28 @@ impl Upstream {
         let role = self.credentials.role_in(startup.get("user")?).to_owned();
         startup.set("user", role);
         let ask = Ask::Begin { startup: startup.encode(), wants_pass };
-        let (ask, startup) = (&ask, &startup);
+        let (ask, startup, turn) = (&ask, &startup, &Turn::default());
         let attempt = |gateway, spare: Option<Connection>| async move {
             let mut connection = match spare {
                 Some(spare) => spare,
                 None => self.credentials.log_in(&self.gateways, gateway, Some(startup)).await?,
             };
-            let admission = match connection.is_ordinary() {
-                true => in_time(connection.finish()).await.map(|()| Err(NoPass::OlderGateway))?,
-                false => match in_time(connection.ask(ask)).await? {
-                    Answer::Begun(admission) => admission.ok_or(NoPass::NoneGiven),
-                    _ => return Err(malformed().into()),
-                },
+            let (admission, _turn) = if connection.is_ordinary() {
+                // It has just answered, and TLS hides its further signs of life.
+                let turn = turn.take().await;
+                in_time(connection.finish()).await?;
+                (Err(NoPass::OlderGateway), Some(turn))
+            } else {
+                let begin = in_time(connection.ask(ask, || turn.note_sign_of_life()));
+                let (answer, turn) = turn.during(begin).await;
+                let Answer::Begun(admission) = answer? else { return Err(malformed().into()) };
+                (admission.ok_or(NoPass::NoneGiven), turn)
             };
             let mut stream = connection.into_stream();
             let greeting = read_greeting(&mut stream).await?;
             Ok(Session { stream, gateway, greeting, admission })
         };
-        self.gateways.race(self.take_spare().await, attempt).await
+        self.gateways.race_in_turns(turn, self.take_spare().await, attempt).await
     }
 
     /// Has a gateway pass an [`Ask::Confirm`] to its compute's host. It fails if there is no verdict.
@@ -195,7 +209,7 @@ impl Upstream {
             };
             // The ask names a secret, so the gateway first proves that it knows the password.
             in_time(connection.finish()).await?;
-            let answer = in_time(connection.ask(ask)).await?;
+            let answer = in_time(connection.ask(ask, || {})).await?;
             let mut kept = self.for_fallbacks.lock();
             kept.push_front(connection);
             kept.truncate(FALLBACK_LOGINS_MAX);

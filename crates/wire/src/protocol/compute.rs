@@ -165,7 +165,8 @@ impl std::fmt::Debug for SessionName {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Admission {
     pub name: SessionName,
-    pub pass: Pass,
+    /// Without it, the backend sends no `Hold` until `confirm_session` tells it to.
+    pub pass: Option<Pass>,
 }
 
 crate::service! {
@@ -239,7 +240,7 @@ crate::service! {
 ///
 /// The gateway sends a [`ComputeId`] and a tagged [`SessionRequest`], and the host answers with a
 /// `Result<Option<Ticket>>`, which is `NotFound` if that compute is over or admits no clients yet.
-/// If the request `wants_pass`, a tagged `Option<Admission>` follows the ticket in that result.
+/// If the request `is_forwarded`, a tagged `Option<Admission>` follows the ticket in that result.
 /// Without a ticket, the stream then carries Postgres's own protocol, from the answer to the
 /// request's packet on.
 ///
@@ -263,6 +264,9 @@ pub struct SessionRequest {
     /// Asks for a ticket. [`open_session`] clears it unless the host is on this machine.
     pub wants_ticket: bool,
     /// The client is a forwarder. [`open_session`] clears it for a host of Silt 0.3.
+    #[serde(default)]
+    pub is_forwarded: bool,
+    /// That forwarder takes `Hold`s from the start.
     #[serde(default)]
     pub wants_pass: bool,
     /// `None` for a cancel request.
@@ -304,12 +308,12 @@ pub async fn open_session(
     mut request: SessionRequest,
 ) -> Result<Result<Session>> {
     let Outgoing { version, mut stream } = dialer.with_spares().dial(host, SESSION).await?;
-    request.wants_pass &= version >= Version::FORWARDED_SESSIONS;
-    let wants_pass = request.wants_pass;
+    request.is_forwarded &= version >= Version::FORWARDED_SESSIONS;
+    let is_forwarded = request.is_forwarded;
     request.wants_ticket &= is_local(&stream) && !planted::is_on("host-seems-remote");
     write_message(&mut stream, &(compute, Tagged(request))).await?;
     let read_answer = async {
-        match wants_pass {
+        match is_forwarded {
             true => read_message::<Result<_>>(&mut stream).await,
             false => Ok(read_message::<Result<_>>(&mut stream).await?.map(|it| (it, Tagged(None)))),
         }
@@ -325,7 +329,7 @@ pub async fn accept_session(
     ticket: Option<Ticket>,
     admission: Option<Admission>,
 ) -> Result<()> {
-    match request.wants_pass {
+    match request.is_forwarded {
         true => write_message(gateway, &Ok::<_, Error>((ticket, Tagged(admission)))).await,
         false => write_message(gateway, &Ok::<_, Error>(ticket)).await,
     }

@@ -59,6 +59,7 @@ impl ByHand {
         .await
     }
 
+    /// `None` if the session has no pass.
     pub async fn begin(
         &mut self,
         parameters: &[(&str, &str)],
@@ -68,7 +69,7 @@ impl ByHand {
         let answer = self.ask(Ask::Begin { startup, wants_pass }).await?;
         let Answer::Begun(admission) = answer else { panic!("{answer:?}") };
         assert_eq!(self.reply().await?.holds, [], "the compute itself confirms a greeting");
-        Ok(admission)
+        Ok(admission.filter(|it| it.pass.is_some()))
     }
 
     pub async fn confirm(&mut self, session: &SessionName, wants_holds: bool) -> Answer {
@@ -84,7 +85,12 @@ impl ByHand {
 
     async fn ask(&mut self, ask: Ask) -> Result<Answer, String> {
         self.send(&ask.to_message().encode()).await;
-        Ok(Answer::from_message(&self.receive().await?).unwrap())
+        loop {
+            match Answer::from_message(&self.receive().await?).unwrap() {
+                Answer::Waiting => {}
+                answer => return Ok(answer),
+            }
+        }
     }
 
     async fn reply(&mut self) -> Result<Reply, String> {

@@ -60,7 +60,7 @@ async fn a_hold_stands_in_for_the_round_of_a_requests_arrival_and_for_no_other()
     for wants_holds in [false, true] {
         let answer = spare.confirm(&admission.name, wants_holds).await;
         assert!(
-            matches!(&answer, Answer::Confirmed(Some(it)) if *it != admission.pass),
+            matches!(&answer, Answer::Confirmed(Some(it)) if Some(it) != admission.pass.as_ref()),
             "{answer:?}"
         );
         assert_eq!(session.query(READ).await.unwrap().holds.len(), usize::from(wants_holds));

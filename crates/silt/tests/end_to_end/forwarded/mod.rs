@@ -5,6 +5,7 @@ mod counts;
 mod holds;
 mod logins_ahead;
 mod moves;
+mod wakes;
 
 use silt_forwarder::{Forwarder, Options};
 use silt_testkit::Cluster;
