@@ -43,18 +43,23 @@ impl Role {
         }
         let log = Acceptors::new(dialer).log(spec.lineage.tenant, &spec.lineage.timeline);
         let log = log.with_lanes(lanes.clone());
+        // Gateways are offered such a writer with its fork's first password. A rotation's fence must
+        // therefore hold even if it came before this election, as when the host was frozen.
+        let deposes_through = spec.awaits_announcement.then_some(Term(0));
+        let patience = options.quorum_patience;
+        let wanted = WriterOptions { patience, deposes_through, ..Default::default() };
         tokio::select! {
             biased;
-            claimed = Self::elect(&log, options.quorum_patience) => claimed,
+            claimed = Self::elect(&log, wanted) => claimed,
             outage = log.outage(options.connect_patience) => Err(outage),
         }
     }
 
     /// Waits for room as long as a commit would, so a passing shortage makes nobody read-only.
-    async fn elect(log: &Log, patience: Duration) -> Result<(Self, Lsn)> {
-        match log.elect(WriterOptions { patience, ..Default::default() }).await {
+    async fn elect(log: &Log, options: WriterOptions) -> Result<(Self, Lsn)> {
+        match log.elect(options).await {
             Ok((writer, end)) => {
-                if writer.has_room() || timeout(patience, until_room(log)).await.is_ok() {
+                if writer.has_room() || timeout(options.patience, until_room(log)).await.is_ok() {
                     return Ok((Self::Writer(writer), end));
                 }
                 writer.close().await;

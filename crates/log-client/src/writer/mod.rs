@@ -32,11 +32,13 @@ pub struct WriterOptions {
     pub patience: Duration,
     /// [`Writer::append`] blocks while this much is unsaved.
     pub unsaved_bytes_max: u64,
+    /// If set, the election fails as `Superseded` once a later term has had a writer or a fence.
+    pub deposes_through: Option<Term>,
 }
 
 impl Default for WriterOptions {
     fn default() -> Self {
-        Self { patience: PATIENCE, unsaved_bytes_max: 16 << 20 }
+        Self { patience: PATIENCE, unsaved_bytes_max: 16 << 20, deposes_through: None }
     }
 }
 
@@ -66,7 +68,8 @@ impl Writer {
             membership.ok_or_else(|| Error::invalid("the timeline has no acceptors"))?;
         // The writer's own connections open while the election runs on the shared ones.
         let links = Links::open(log, &membership);
-        let (conclusion, operation) = log.run(Goal::Lead, None, membership).await?;
+        let (conclusion, operation) =
+            log.run(Goal::Lead, options.deposes_through, membership).await?;
         let proposer = operation.into_proposer(options.patience, now());
         let proposer =
             proposer.ok_or_else(|| Error::internal("an election ended without a writer"))?;

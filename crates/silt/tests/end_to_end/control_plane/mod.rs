@@ -11,6 +11,7 @@ mod getting_through;
 mod half_broken;
 mod healing;
 mod held_records;
+mod late_elections;
 mod late_requests;
 mod minority;
 mod names;
