@@ -71,6 +71,12 @@ pub fn run(places: &Places, source: &Source) -> Option<Tally> {
     }
 }
 
+/// A seed's places in [`PROFILES`] and among so many `versions` of Postgres.
+fn profile_and_version(seed: u64, versions: usize) -> (usize, usize) {
+    let (lap, profile) = (seed as usize / PROFILES.len(), seed as usize % PROFILES.len());
+    (profile, (lap + profile) % versions)
+}
+
 async fn play(places: &Places, source: &Source<'_>, directory: &Path) -> Result<(u64, Tally)> {
     let installed = places
         .postgres_bin
@@ -78,10 +84,9 @@ async fn play(places: &Places, source: &Source<'_>, directory: &Path) -> Result<
         .map_or_else(Binaries::installed, Binaries::in_directories)?;
     let (header, steps) = match *source {
         Source::Seed { seed, .. } => {
-            let profile = PROFILES[seed as usize % PROFILES.len()].name.to_owned();
-            // So that each version meets each profile.
-            let turn = (seed + seed / PROFILES.len() as u64) as usize % installed.len();
-            let postgres = places.postgres.unwrap_or(installed[turn].version());
+            let (profile, version) = profile_and_version(seed, installed.len());
+            let profile = PROFILES[profile].name.to_owned();
+            let postgres = places.postgres.unwrap_or(installed[version].version());
             (Header { profile, postgres, shards: (seed % SHARDS_MAX) as u8 + 1 }, Vec::new())
         }
         Source::Script(path) => script::parse(&fs::read_to_string(path).context(path.display())?)?,
@@ -124,4 +129,20 @@ async fn start_cluster(header: &Header, binaries: &Binaries) -> Result<Cluster> 
         builder = builder.setting(name, value);
     }
     Ok(builder.start().await)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn consecutive_seeds_run_each_profile_on_each_version() {
+        for versions in 1..=6 {
+            let count = PROFILES.len() * versions;
+            let pairs = (1..=count as u64).map(|seed| profile_and_version(seed, versions));
+            assert_eq!(pairs.collect::<HashSet<_>>().len(), count);
+        }
+    }
 }
