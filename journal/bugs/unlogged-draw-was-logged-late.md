@@ -14,6 +14,7 @@ library from the start that there may be unlogged relations, if the WAL has ever
 An identity column calls neither function, and the JIT compiler calls the originals by name, so the check of locks stays for those two. To close their window, each
 reader of an unlogged sequence asks the lock manager who else holds its lock. That was first rejected, since two readers of `pg_sequences` at one moment then void the rows.
 But that costs a stop of the parent or a warning, where the window gave a wrong value in silence, which the test has now shown for an identity column.
+The reader at first asked only about sequences whose lock it still held. A read in a subtransaction that was rolled back then saw 6, and a later fork had 5. So it asks about all unlogged sequences of its database.
 
 `pg_surgery` changes rows with no transaction ID, so no commit looked at its lock, and a fork had the page of the last clean stop. A call of its functions now counts as a change.
 

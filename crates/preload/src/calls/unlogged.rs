@@ -185,16 +185,12 @@ unsafe fn note_sequence_change(compute: &Compute) {
 }
 
 /// A transaction that has drawn keeps its lock until it has logged the change. One that only reads
-/// `pg_sequences` at this moment has the same lock, and so counts too.
+/// `pg_sequences` at this moment has the same lock, and so counts too. The reader's own locks do not
+/// tell which sequences it has read, since a subtransaction that is rolled back gives up its locks.
 unsafe fn may_have_read_a_draw() -> bool {
     let sequence = |place| RELATIONS.with_borrow(|it| it.sequences.get(place).copied());
-    READS_SEQUENCE.get()
-        && (0..).map_while(sequence).any(|it| {
-            let (database, modes) =
-                (unlogged::database(), [LockMode::AccessShare, LockMode::RowExclusive]);
-            modes.into_iter().any(|mode| unlogged::holds_lock(database, it, mode))
-                && unsafe { unlogged::is_locked_for_change(database, it) }
-        })
+    let is_drawn_from = |it| unsafe { unlogged::is_locked_for_change(unlogged::database(), it) };
+    READS_SEQUENCE.get() && (0..).map_while(sequence).any(is_drawn_from)
 }
 
 fn holds_any(list: fn(&Relations) -> &[u32], modes: &[LockMode]) -> bool {

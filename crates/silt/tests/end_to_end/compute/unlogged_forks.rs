@@ -207,12 +207,18 @@ async fn a_draw_is_logged_while_its_statement_runs_and_also_as_the_first_thing_a
     let [tickets, numbers] = ["table tickets", "table numbered_id_seq"];
     let listed = "select max(last_value) from pg_sequences where sequencename ~ 'numbered'";
     let identity = "insert into numbered (n) values (1) returning id";
+    // Rolling back the subtransaction gives up the lock on the sequence.
+    let peek = "create function peek(out value int) language plpgsql as $$ begin
+        select last_value into value from numbered_id_seq; raise no_data_found;
+        exception when no_data_found then end $$";
+    cluster.connect("shop/main").await.execute(peek).await;
     for (draw, read) in [
         ("select nextval('tickets')", tickets),
         ("select setval('tickets', 7)", tickets),
         ("select setval('tickets', 9, false)", tickets),
         (identity, numbers),
         (identity, listed),
+        (identity, "select peek()"),
     ] {
         let (reader, drawer) = (woken(&cluster).await, cluster.connect("shop/main").await);
         let before = reader.value(read).await;
