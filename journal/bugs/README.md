@@ -182,6 +182,7 @@ of the correctness review by their harm. A new file needs no line here.
 ## Crashes, hangs and other broken promises
 
 - [A written fork could not start again without object storage](written-fork-waited-for-s3.md)
+- [Temporary data that fitted a host's disk failed beside a primary's cache](write-outran-a-shrinking-cache.md)
 - [A bulk load beside slow page servers stalled every other session](bulk-load-stalled-other-sessions.md)
 - [A host's index of cached pages had no bound](page-index-without-a-bound.md)
 - [A clock that was ahead had a branch's own times refused as not kept](fast-clock-refuses-times.md)
@@ -261,6 +262,7 @@ of the correctness review by their harm. A new file needs no line here.
 
 ## Faults of the checks
 
+- [A fifth profile left each of the fuzzer's profiles on half of the Postgres versions](fuzz-profiles-missed-versions.md)
 - [The model of the layers called a missing layer an orphan](model-calls-a-missing-layer-an-orphan.md)
 - [The check of the promises said "all kept" while Postgres was crashing](check-overlooked-crashes.md)
 - [The check of the promises steered round known bugs](check-steered-round-bugs.md)

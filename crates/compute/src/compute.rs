@@ -174,6 +174,7 @@ impl Compute {
         let taken = self.disk_bytes();
         let bounds = self.allotment.lock().resize(taken, staying);
         let pages = |bytes| u32::try_from(bytes / PAGE_BYTES as u64).unwrap_or(u32::MAX);
+        control.scratch_eventual_limit.store(pages(bounds.limit + bounds.coming), Relaxed);
         control.scratch_limit.store(pages(bounds.limit), Relaxed);
         control.scratch_target.store(pages(bounds.target), Relaxed);
         // Forks share the host's cache, and few live long enough to read a page twice.

@@ -46,6 +46,8 @@ const OVERHEAD_PARTS: u64 = 128;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Bounds {
     pub limit: u64,
+    /// What the limit will gain as others drop their cached pages. A write waits for this room.
+    pub coming: u64,
     /// Above this, pages are dropped.
     pub target: u64,
 }
@@ -213,7 +215,8 @@ impl Ledger {
         let staying = self.staying();
         let others = staying - account.staying();
         let reachable = account.bytes + self.ceiling.saturating_sub(self.held);
-        let mut limit = self.budget.saturating_sub(others).min(reachable).max(account.bytes);
+        let eventual = self.budget.saturating_sub(others).min(capacity.ample.limit);
+        let mut limit = eventual.min(reachable).max(account.bytes);
         let mut least_target = LEAST_TARGET;
         if self.held > self.budget / 2 {
             limit = limit.max(self.fair_share(id, self.budget, |it| it.bytes));
@@ -228,7 +231,8 @@ impl Ledger {
         let cache = capacity.cached_of(self.budget).saturating_sub(staying).min(capacity.cached);
         let share = self.fair_share(id, cache, |it| it.droppable).min(capacity.cached_of(limit));
         let target = share.max(least_target.min(limit / LEAST_TARGET_PARTS));
-        Bounds { limit, target: target.min(capacity.ample.target) }
+        let coming = eventual.saturating_sub(limit);
+        Bounds { limit, coming, target: target.min(capacity.ample.target) }
     }
 
     /// What `id` can have of `room`, which tenants share equally, and then each tenant's computes.

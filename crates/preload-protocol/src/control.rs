@@ -49,6 +49,8 @@ pub struct Fields {
     pub has_inherited_prepared: AtomicU32,
     /// From the host: the most pages that the scratch file may hold.
     pub scratch_limit: AtomicU32,
+    /// From the host: what that will rise to as other computes drop their cached pages.
+    pub scratch_eventual_limit: AtomicU32,
     /// From the host: evict pages while more than this many could be evicted.
     pub scratch_target: AtomicU32,
     /// From the host: nonzero if its cache cannot hold the pages that the compute has not changed, so

@@ -38,6 +38,7 @@ impl Capacity {
         Self {
             ample: Bounds {
                 limit: options.scratch_limit,
+                coming: 0,
                 target: target.min(options.scratch_target.unwrap_or(u64::MAX)),
             },
             budget: options.scratch_disk.unwrap_or(u64::MAX),

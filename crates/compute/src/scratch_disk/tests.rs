@@ -1,8 +1,8 @@
 use super::*;
 
 const MIB: u64 = 1 << 20;
-const AMPLE: Bounds = Bounds { limit: 80 * MIB, target: 10 * MIB };
-const UNBOUNDED: Bounds = Bounds { limit: u64::MAX, target: u64::MAX };
+const AMPLE: Bounds = Bounds { limit: 80 * MIB, coming: 0, target: 10 * MIB };
+const UNBOUNDED: Bounds = Bounds { limit: u64::MAX, coming: 0, target: u64::MAX };
 
 fn disk(ample: Bounds, budget: u64) -> Arc<Disk> {
     Disk::new(Capacity { ample, budget, cached: u64::MAX, shared_buffers: 0 })
@@ -50,8 +50,11 @@ fn bounds_narrow_as_the_file_system_fills() {
     let (mut allotment, _) = holding(&disk, 1, 24);
     assert_eq!(hold(&mut allotment, 24), AMPLE);
     disk.note_available(26 * MIB, 24 * MIB);
-    assert_eq!(hold(&mut allotment, 24), Bounds { limit: 40 * MIB, target: 6 * MIB });
-    assert_eq!(hold(&mut allotment, 30), Bounds { limit: 40 * MIB, target: 5 * MIB / 2 });
+    assert_eq!(hold(&mut allotment, 24), Bounds { limit: 40 * MIB, coming: 0, target: 6 * MIB });
+    assert_eq!(
+        hold(&mut allotment, 30),
+        Bounds { limit: 40 * MIB, coming: 0, target: 5 * MIB / 2 }
+    );
 }
 
 #[test]
@@ -69,7 +72,10 @@ fn a_lone_primary_caches_in_most_of_the_disk_and_others_take_their_share_of_that
     let disk = disk(UNBOUNDED, 1000 * MIB);
     let [mut primary, mut fork, mut other] = [1, 2, 2].map(|tenant| holding(&disk, tenant, 0).0);
     assert_eq!(cache(&mut primary, 750), 750);
-    assert_eq!(fork.resize(0, 0), Bounds { limit: 750 * MIB, target: 375 * MIB });
+    assert_eq!(
+        fork.resize(0, 0),
+        Bounds { limit: 750 * MIB, coming: 250 * MIB, target: 375 * MIB }
+    );
     cache(&mut fork, 50);
     assert_eq!(cache(&mut primary, 750), 700);
     hold(&mut other, 150);

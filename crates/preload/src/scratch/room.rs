@@ -71,7 +71,8 @@ impl Scratch {
 
     /// Calls `take` under the lock until it succeeds, with the number of slots that `limit` allows
     /// of the whole limit. Meanwhile it evicts. It fails if the pages that cannot be evicted are too
-    /// many by themselves, if page servers stay silent, or if it is cancelled.
+    /// many even for the room that other computes are giving back, if page servers stay silent, or if
+    /// it is cancelled.
     ///
     /// Growth leaves room for dirty buffers, but pruning and vacuums change unlogged pages unasked.
     /// Postgres can then neither read nor drop anything, so it needs a clean stop. The buffers pass
@@ -87,7 +88,8 @@ impl Scratch {
         loop {
             let locked = self.lock();
             let whole = self.control.scratch_limit.load(Relaxed);
-            let limit = limit(&locked, whole)?;
+            let eventual = self.control.scratch_eventual_limit.load(Relaxed).max(whole);
+            let (limit, eventual_limit) = (limit(&locked, whole)?, || limit(&locked, eventual));
             if let Some(taken) = take(&locked, limit) {
                 if limit <= limit_for_buffers(whole) {
                     self.state.stuck_since.set(0);
@@ -102,7 +104,7 @@ impl Scratch {
             let is_buffer = limit >= limit_for_buffers(whole);
             let is_shutdown = is_buffer && self.control.is_stopping.load(Relaxed) != 0;
             let wait = wait.get_or_insert_with(|| Wait::begin(&locked));
-            let is_hopeless = wait.staying(self) >= limit;
+            let is_hopeless = wait.staying(self) >= eventual_limit()?;
             if is_hopeless && is_buffer && locked.note_stuck() > STUCK_PATIENCE {
                 self.control.needs_stop.store(1, Relaxed);
             }

@@ -135,3 +135,19 @@ fn a_logged_relation_grows_beside_an_unlogged_one_that_has_filled_the_scratch() 
     assert_eq!((0..).take_while(|&block| fill(block)).count(), 42);
     (40..400).for_each(|block| write(files, &mut logged, block, 1));
 }
+
+#[test]
+fn a_write_waits_for_the_room_that_other_computes_are_giving_back() {
+    let files = &files(is_unlogged);
+    let (control, mut file) = (files.host.control, open(files, "base/5/9"));
+    let mut fill_from = |first: u64| {
+        (first..).find(|block| file.write(files, block * PAGE, &[1; PAGE_BYTES]).is_err()).unwrap()
+    };
+    let fitted = fill_from(0);
+    control.scratch_eventual_limit.store(2 * LIMIT, Relaxed);
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(50));
+        control.scratch_limit.store(2 * LIMIT, Relaxed);
+    });
+    assert_eq!(fill_from(fitted), 2 * fitted);
+}
