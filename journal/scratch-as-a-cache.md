@@ -64,5 +64,6 @@ So a lease holds back at most two minutes more of history. Acceptors trim by upl
 
 - A restart loses the scratch, so the pages that the last compute wrote are fetched once more.
 - A written page is compared only when it must go. So room comes back at the speed of page servers, and not at all while they are down.
+  By the ledger's rules, others' fair shares can then take the file system past 95%, and the primary is stopped as one that fails to shrink. Nobody has run that.
 - A fork gets the same target as a primary, but copies no inherited page.
 - The page cache takes half of what the scratches leave. By calculation, primaries that fill their share lower it from about 45% of the disk to 25%.

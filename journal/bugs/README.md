@@ -182,6 +182,7 @@ of the correctness review by their harm. A new file needs no line here.
 ## Crashes, hangs and other broken promises
 
 - [A written fork could not start again without object storage](written-fork-waited-for-s3.md)
+- [A full scratch failed one more statement after page servers had returned](full-scratch-after-page-servers-return.md) (open)
 - [Temporary data that fitted a host's disk failed beside a primary's cache](write-outran-a-shrinking-cache.md)
 - [A bulk load beside slow page servers stalled every other session](bulk-load-stalled-other-sessions.md)
 - [A host's index of cached pages had no bound](page-index-without-a-bound.md)
