@@ -57,8 +57,6 @@ A wrong guess costs only the overlap of the round with planning. A write that co
 Forty inserts that commit by themselves now ask for no round. After the client's startup packet, a login made ahead waits for the gateway, for the host, for the round that admits it,
 and for a second round beside the backend's start. It waits for no controller.
 
-**What is left.** libpq sends a `Bind` of over 8 kB before its `Execute`. If the backend reads the two apart, the executor has already started, and the reply waits for a new round, as on a direct connection.
-That hit half of such requests at 9 kB.
-
-**Tests.** Each case of `compute/thaws` runs directly and through a forwarder. A forwarder with the planted bug `forwarder-skips-its-round` gets a stale row there after a takeover, a rotation, a reset
-and a deletion, and an honest one gets none. No test stops a kernel's clocks.
+**Long requests.** libpq sends a `Bind` of over 8 kB before its `Execute`. If the backend read the two apart, the executor had already started, and the reply waited for a new round.
+That hit 77 to 156 of 300 such requests from psycopg. The second read now leaves the guard as one long read would have, so a sleep, a second statement or 100 ms still outdate the round.
+The compute's own round from the first read is dropped, and so direct connections still pay a new one. A first draft forgot a parallel worker's sleep between the two reads, which a review caught.

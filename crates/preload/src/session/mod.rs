@@ -202,13 +202,15 @@ impl Sessions {
             }
             session.slot.answered_at.store(0, Relaxed);
             session.replies.note_request();
-            session.worker_wakes = self.control.term.worker_wakes();
+            let wakes = self.control.term.worker_wakes();
+            let has_worker_slept = std::mem::replace(&mut session.worker_wakes, wakes) != wakes;
             if length > 0 && self.must_confirm(&mut session.term) {
                 session.received_at = monotonic_nanos();
                 let arrival = Arrival {
                     request: messages::Request::of(&buffer[..length]),
                     is_in_transaction: is_in_transaction(),
                     is_at_rest: session.replies.is_at_rest(),
+                    has_worker_slept,
                     now: session.received_at,
                 };
                 if session.term.receive(arrival) {

@@ -54,6 +54,8 @@ pub struct Arrival {
     pub is_in_transaction: bool,
     /// See `Replies::is_at_rest`.
     pub is_at_rest: bool,
+    /// As [`Event::WorkerSleep`], since the last read or send.
+    pub has_worker_slept: bool,
     pub now: u64,
 }
 
@@ -105,7 +107,7 @@ pub struct TermGuard {
     has_unannounced_commit: bool,
     /// Whether anything has happened since the last reply ended.
     has_worked: bool,
-    /// Nothing had when the last bytes were read. Otherwise they may have waited in the socket
+    /// Nothing had when the request's bytes were read. Otherwise they may have waited in the socket
     /// meanwhile, and a forwarder's round would be older than what the reply tells.
     was_idle: bool,
     /// No transaction block was open when they were read.
@@ -131,7 +133,13 @@ impl TermGuard {
     /// Returns whether to ask now. Otherwise the statement's start or its reply asks, if it turns
     /// out to need a round.
     pub fn receive(&mut self, arrival: Arrival) -> bool {
-        let Arrival { request, is_in_transaction, is_at_rest, now } = arrival;
+        let Arrival { request, is_in_transaction, is_at_rest, has_worker_slept, now } = arrival;
+        // libpq sends a long `Bind`, which starts the executor, ahead of its `Execute`. All then stands
+        // as after one long read, but that only the forwarder has asked since these bytes arrived.
+        if is_at_rest && !has_worker_slept && self.is_within_first_statement() {
+            (self.proof, self.request) = (Proof::Unasked, Some(request));
+            return false;
+        }
         let was_idle = is_at_rest && !self.has_worked;
         // More of a long request, such as the rows of `COPY`, would only outdate each round.
         let is_first = self.request.is_none();
@@ -155,6 +163,13 @@ impl TermGuard {
             Request::Other => false,
         };
         is_first && !(may_be_proved_by_commit && was_idle)
+    }
+
+    /// Whether one statement has begun since the session was idle, and has not slept, ended or answered.
+    fn is_within_first_statement(&self) -> bool {
+        let is_unanswered = self.was_idle && self.request.is_some();
+        let is_running = self.has_executed && !self.has_ended;
+        is_unanswered && is_running && matches!(self.proof, Proof::Unasked | Proof::Asked(_))
     }
 
     /// Whether a forwarder's round can stand in for the one that [`Self::receive`] wants.

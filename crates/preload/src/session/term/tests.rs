@@ -13,7 +13,7 @@ const BARE: Outgoing = Outgoing { is_bare: true, has_values: false, ..DATA };
 const MILLISECOND: u64 = 1_000_000;
 
 fn arrival(request: Request) -> Arrival {
-    Arrival { request, is_in_transaction: false, is_at_rest: true, now: 0 }
+    Arrival { request, is_in_transaction: false, is_at_rest: true, has_worker_slept: false, now: 0 }
 }
 
 fn direct(is_in_transaction: bool, now: u64) -> Departure {
@@ -195,6 +195,48 @@ fn a_forwarders_round_serves_for_no_work_that_was_done_before_its_bytes_were_rea
         guard.before_send(sent, forwarded(true, 0));
         guard.note_confirmed();
         assert_eq!(then(guard, more), expected);
+    }
+}
+
+#[test]
+fn a_request_whose_bind_is_read_first_gets_a_hold_only_where_one_read_would() {
+    let events = [
+        Execution,
+        Sleep,
+        Change,
+        SequenceCall,
+        LockCall,
+        TransactionEnd,
+        SavedCommit,
+        UnsavedCommit,
+    ];
+    let more = arrival(Request::Other);
+    let split = |mut guard: TermGuard, more, rest: &[Event], departure| {
+        guard.receive(more);
+        rest.iter().for_each(|&event| guard.note(event, 0));
+        guard.before_send(DATA, departure)
+    };
+    for begun in [after, unasked_after] {
+        let wait = |more, departure| split(begun(&[Execution]), more, &[TransactionEnd], departure);
+        assert_eq!(wait(more, forwarded(false, 0)), Wait::Forwarder);
+        assert_eq!(wait(more, direct(false, 0)), Wait::NewRound);
+        let slept = Arrival { has_worker_slept: true, ..more };
+        assert_eq!(wait(slept, forwarded(false, 0)), Wait::NewRound);
+        let now = 101 * MILLISECOND;
+        let late = Departure { hold_backed_since: Some(now), ..direct(false, now) };
+        assert_eq!(wait(Arrival { now, ..more }, late), Wait::NewRound);
+
+        for number in 0..9_usize.pow(4) {
+            let digits = (0..4).map(|place| number / 9_usize.pow(place) % 9);
+            let history = Vec::from_iter(digits.filter_map(|it| events.get(it).copied()));
+            for (cut, is_open) in (0..=history.len()).flat_map(|it| [(it, false), (it, true)]) {
+                let ((first, rest), departure) = (history.split_at(cut), forwarded(is_open, 0));
+                if split(begun(first), more, rest, departure) == Wait::Forwarder {
+                    let whole = begun(&history).before_send(DATA, departure);
+                    assert_eq!(whole, Wait::Forwarder, "{first:?} {rest:?} {is_open}");
+                }
+            }
+        }
     }
 }
 

@@ -7,9 +7,11 @@ use silt_forwarder::{Forwarder, Options};
 use silt_testkit::{Cluster, Session};
 use tokio::time::sleep;
 
+use crate::costs::meter::Monitors;
+
 #[tokio::test]
 async fn a_pool_gets_one_backend_for_each_client_from_a_slow_wake_and_gets_past_a_frozen_gateway() {
-    const CLIENTS: usize = 60;
+    const CLIENTS: u64 = 60;
     let cluster = Cluster::builder().arguments("--gateways 2 --pageservers 1").start().await;
     cluster.silt("tenant create shop").await;
     let url = cluster.url("shop/main").await;
@@ -22,7 +24,8 @@ async fn a_pool_gets_one_backend_for_each_client_from_a_slow_wake_and_gets_past_
     };
     let pool = join_all((0..CLIENTS).map(|_| Session::connect(forwarder.url())));
     let (pool, ()) = tokio::join!(pool, thaw);
-    assert_eq!(pool.len(), CLIENTS);
+    let begun = Monitors::of(&cluster).await.total("silt_gateway_attach_seconds_count").await;
+    assert_eq!(begun, CLIENTS);
     drop(pool);
 
     for gateway in ["gateway-1", "gateway-2"] {

@@ -85,10 +85,10 @@ async fn every_driver_connects(cluster: Cluster) {
         let mut silt = cluster.command(&format!("url shop/main --driver {driver}"));
         let url = run(silt.env("SILT_CA_FILE", &authority)).await.success();
         assert_eq!(query(&cluster, driver, &url).await.success(), "42", "{url}");
-        // Only these have a syntax of their own.
         let own = format!("--driver {driver}");
-        let forwarded = if ["jdbc", "sqlalchemy-asyncpg"].contains(&driver) { &own } else { "" };
-        for options in [forwarded, &format!("--direct {own}")] {
+        // Only these have a syntax of their own.
+        let plain = (!["jdbc", "sqlalchemy-asyncpg"].contains(&driver)).then_some("");
+        for options in plain.into_iter().chain([&own[..], &format!("--direct {own}")]) {
             assert_eq!(query_a_fork(&cluster, driver, options).await.success(), "42", "{driver}");
         }
         urls.push((driver, url));
