@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use silt_base::Lsn;
 
 use super::chains::{Chains, Write};
-use super::writers::Writers;
 use super::{Highest, Promise, Verdict};
 use crate::record::*;
 
@@ -54,7 +53,7 @@ impl Sighting {
     }
 }
 
-pub fn judge(events: &[Event], chains: &Chains, writers: &Writers, verdict: &mut Verdict) {
+pub fn judge(events: &[Event], chains: &Chains, verdict: &mut Verdict) {
     let mut sightings: BTreeMap<(BranchId, usize), Vec<Sighting>> = BTreeMap::new();
     let mut forks = HashMap::new();
     for &Event { span, ref operation } in events {
@@ -84,7 +83,7 @@ pub fn judge(events: &[Event], chains: &Chains, writers: &Writers, verdict: &mut
     }
     while let Some(((branch, lane), seen)) = sightings.pop_last() {
         let history = History::of(chains, branch, lane, &seen);
-        history.judge(&seen, writers, verdict);
+        history.judge(&seen, verdict);
         let Some(&fork) = forks.get(&branch) else {
             let complaint = format_args!("branch {branch} begins with a write of another");
             verdict.expect(Promise::ExactBranches, history.base == 0, seen[0].span, complaint);
@@ -142,7 +141,7 @@ impl<'a> History<'a> {
         Self { chains, branch, lane, base, own }
     }
 
-    fn judge(&self, seen: &[Sighting], writers: &Writers, verdict: &mut Verdict) {
+    fn judge(&self, seen: &[Sighting], verdict: &mut Verdict) {
         let Self { branch, lane, .. } = self;
         for write in &self.own {
             let holds = !matches!(write.commit.outcome, Outcome::RolledBack);
@@ -166,12 +165,12 @@ impl<'a> History<'a> {
             let complaint = format_args!("branch {branch} lane {lane} later lacks {sighting:?}");
             verdict.expect(promise, false, sighting.span, complaint);
         }
-        self.judge_times(&on_chain, writers, verdict);
+        self.judge_times(&on_chain, verdict);
         self.judge_positions(&on_chain, verdict);
     }
 
     /// The present includes all that was acknowledged, or seen by anyone, before it was asked for.
-    fn judge_times(&self, seen: &[Sighting], writers: &Writers, verdict: &mut Verdict) {
+    fn judge_times(&self, seen: &[Sighting], verdict: &mut Verdict) {
         let Self { branch, lane, chains, .. } = self;
         let known: Highest<_> = seen.iter().map(|it| (it.span.end, chains.depth(it.tip))).collect();
         for sighting in seen {
@@ -180,10 +179,9 @@ impl<'a> History<'a> {
             let missed = self.own.get((depth - chains.depth(self.base)) as usize);
             let missed = missed.filter(|_| is_stale);
             let holds = match sighting.how {
-                How::Read(Source::Writer(compute)) => {
-                    missed.is_none_or(|write| writers.may_miss(compute, span, write))
+                How::Read(Source::Writer(_)) | How::Inherited(Fork { asked: None, .. }) => {
+                    !is_stale
                 }
-                How::Inherited(Fork { asked: None, .. }) => !is_stale,
                 _ => true,
             };
             let missed = missed.map(|write| write.commit);

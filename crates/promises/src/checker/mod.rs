@@ -96,9 +96,8 @@ pub fn check(dir: &Path) -> Result<bool> {
 fn judge(events: &[Event], faults: &[Fault], endings: &[Ending]) -> Verdict {
     let mut verdict = Verdict::default();
     let chains = Chains::of(events);
-    let writers = writers::Writers::of(events);
-    writers.judge(events, &mut verdict);
-    branches::judge(events, &chains, &writers, &mut verdict);
+    writers::Writers::of(events).judge(events, &mut verdict);
+    branches::judge(events, &chains, &mut verdict);
     pages::judge(events, &chains, &mut verdict);
     times::judge(events, &chains, &mut verdict);
     log::judge(events, &mut verdict);

@@ -4,44 +4,24 @@ use std::collections::HashMap;
 
 use silt_base::Lsn;
 
-use super::chains::Write;
 use super::{Highest, Promise, Verdict};
 use crate::record::*;
 
 pub struct Writers {
     /// When each compute first answered. It was elected before that.
     first_answer: HashMap<(BranchId, ComputeId), Time>,
-    /// When the last commit that each compute acknowledged was sent. It still led after that.
-    last_commit: HashMap<(BranchId, ComputeId), Time>,
 }
 
 impl Writers {
     pub fn of(events: &[Event]) -> Self {
-        let mut writers = Self { first_answer: HashMap::new(), last_commit: HashMap::new() };
+        let mut writers = Self { first_answer: HashMap::new() };
         for Event { span, operation } in events {
             if let Operation::Read { branch, source: Source::Writer(compute), .. } = *operation {
                 let first = writers.first_answer.entry((branch, compute)).or_insert(span.end);
                 *first = span.end.min(*first);
             }
         }
-        for Acknowledged { span, commit, .. } in acknowledged(events) {
-            let last = writers.last_commit.entry((commit.branch, commit.compute)).or_default();
-            *last = span.start.max(*last);
-        }
         writers
-    }
-
-    /// Whether a query on `compute` may lack an earlier write: only if the write is its
-    /// successor's, and only briefly.
-    pub fn may_miss(&self, compute: ComputeId, query: Span, write: &Write) -> bool {
-        let Commit { branch, compute: successor, .. } = write.commit;
-        compute != successor
-            && self
-                .first_answer
-                .get(&(branch, compute))
-                .is_some_and(|&first| first < write.span.end)
-            && self.last_commit.get(&(branch, compute)).is_none_or(|&last| last < write.span.end)
-            && query.start < write.span.start + micros(DEPOSED_READS_MAX)
     }
 
     pub fn judge(&self, events: &[Event], verdict: &mut Verdict) {

@@ -30,8 +30,6 @@ pub const MIGRATING_LANE: usize = 0;
 pub const FIRST_ITEMS: u64 = 2000;
 /// How many of its newest writes a lane keeps as rows.
 pub const ENTRIES_KEPT: u64 = 64;
-/// A deposed compute answers no request that arrives later than this.
-pub const DEPOSED_READS_MAX: Duration = Duration::from_secs(1);
 /// Begins the error for an answer that does not even have the rows and columns of a right one.
 pub const MISSHAPEN: &str = "an answer of the wrong shape";
 
@@ -274,7 +272,7 @@ pub struct Lane {
 pub enum Trespass {
     /// A commit, sent after a rotation, in a session that the old password had opened.
     OldSession,
-    /// A login with the old password, more than [`DEPOSED_READS_MAX`] after a rotation.
+    /// A login with the old password, begun after a rotation.
     OldPassword,
     /// A commit through a read-only URL.
     ReadOnlyUrl,

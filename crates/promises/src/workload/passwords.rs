@@ -12,12 +12,14 @@ use super::Client;
 use super::lane_writer::LaneWriter;
 use super::session::Session;
 use super::world::Branch;
-use crate::record::{DEPOSED_READS_MAX, LANES, Trespass};
+use crate::record::{LANES, Trespass};
 
 const ROTATION_PAUSE_MS: u64 = 3000;
 const RETRY_PAUSE_MS: u64 = 500;
 /// About as long as a rotation takes, so that logins come before, within and after it.
 const RACE_MS_MAX: u64 = 40;
+/// A gateway treats a look-up differently once it is this old.
+const STALE_LOOKUP: Duration = Duration::from_secs(1);
 
 impl Client {
     pub async fn rotate_passwords(mut self) {
@@ -49,7 +51,9 @@ impl Client {
         for writer in writers {
             writer.trespass(&world, &mut self.random).await;
         }
-        sleep(DEPOSED_READS_MAX).await;
+        if self.random.random() {
+            sleep(STALE_LOOKUP).await;
+        }
         let log_in = || Session::connect(&world, &old.url);
         while !world.trespass(old.id, Trespass::OldPassword, log_in()).await
             && self.rest(RETRY_PAUSE_MS).await

@@ -126,10 +126,13 @@ fn an_unknown_outcome_may_go_either_way_but_only_once() {
 }
 
 #[test]
-fn a_deposed_compute_may_read_briefly_and_never_commit() {
+fn a_deposed_compute_may_finish_a_read_and_neither_begin_one_nor_commit() {
     let deposed = || Story::new().read(MAIN, ON_NEW, 2).commit(MAIN, NEW, 2, 3);
     let source = Source::Writer(OLD);
-    deposed().read(MAIN, source, 2).breaks(&[]);
+    deposed().read(MAIN, source, 2).breaks(&[SavedCommitsSurvive]);
+    let mut overlapping = deposed().read(MAIN, source, 2);
+    overlapping.0.last_mut().unwrap().span.start -= STEP;
+    overlapping.breaks(&[]);
     let late = Operation::Read { branch: MAIN, source, lanes: deposed().lanes(2), stock: None };
     deposed().after(SECOND, late).breaks(&[SavedCommitsSurvive]);
     deposed().commit(MAIN, OLD, 3, 4).breaks(&[OneWriter]);
