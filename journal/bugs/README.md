@@ -259,6 +259,7 @@ of the correctness review by their harm. A new file needs no line here.
 - [A table that is dropped after a restore is never freed](restore-pins-a-dropped-table.md) (open)
 - [`pg_prewarm` by reading fails on a sound table](prewarm-fails-after-an-eviction.md) (open)
 - [A shard's new owner kept it as a standby](new-owner-stays-a-standby.md) (partly open)
+- [`silt` can end with SIGSEGV as it exits](segfault-at-exit.md) (open)
 - [Large tenants, Amazon's S3 and restores on newer etcd are not tested](what-is-not-tested.md) (open)
 
 ## Faults of the checks
@@ -266,6 +267,7 @@ of the correctness review by their harm. A new file needs no line here.
 - [A fifth profile left each of the fuzzer's profiles on half of the Postgres versions](fuzz-profiles-missed-versions.md)
 - [The model of the layers called a missing layer an orphan](model-calls-a-missing-layer-an-orphan.md)
 - [The check of the promises said "all kept" while Postgres was crashing](check-overlooked-crashes.md)
+- [The check of the promises forgave a deposed compute for a second](check-forgave-stale-reads.md)
 - [The check of the promises steered round known bugs](check-steered-round-bugs.md)
 - [The check's final examination nearly ran out of time](examination-near-its-limit.md)
 - [The check of the promises found no time answered, and is left as it was](check-demanded-an-ambiguous-time.md)
