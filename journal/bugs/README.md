@@ -268,6 +268,7 @@ of the correctness review by their harm. A new file needs no line here.
 - [The model of the layers called a missing layer an orphan](model-calls-a-missing-layer-an-orphan.md)
 - [The check of the promises said "all kept" while Postgres was crashing](check-overlooked-crashes.md)
 - [The check of the promises forgave a deposed compute for a second](check-forgave-stale-reads.md)
+- [The check of the promises demanded that a compute show a commit which it was still making](check-demanded-a-commit-in-flight.md)
 - [The check of the promises steered round known bugs](check-steered-round-bugs.md)
 - [The check's final examination nearly ran out of time](examination-near-its-limit.md)
 - [The check of the promises found no time answered, and is left as it was](check-demanded-an-ambiguous-time.md)

@@ -1,7 +1,7 @@
 # The check of the promises forgave a deposed compute for a second
 
 **Seen** by reading. The guarantees say that an answer has every commit that was acknowledged before its request arrived. The checker still let an audit miss a successor's commit
-for one second, and the workload waited as long before it tried an old password. Both dated from the time when a compute relied on a lease.
+for one second, and the workload waited as long before it tried an old password.
 
 **Fix.** No audit may miss such a commit, and half of the old passwords are tried without that wait. Three earlier records, with 18,000 audits, pass the stricter rule too.
 

@@ -44,6 +44,10 @@ impl Sighting {
         }
     }
 
+    fn is_from_a_writer(&self) -> bool {
+        matches!(self.how, How::Acknowledged | How::Read(Source::Writer(_)))
+    }
+
     fn position(&self) -> Option<Lsn> {
         match self.how {
             How::Read(Source::Past(at)) => Some(at),
@@ -170,18 +174,28 @@ impl<'a> History<'a> {
     }
 
     /// The present includes all that was acknowledged, or seen by anyone, before it was asked for.
+    ///
+    /// But Postgres shows a commit to its own sessions only some time after it is saved, and a fork
+    /// or a read of the past can have it meanwhile.
     fn judge_times(&self, seen: &[Sighting], verdict: &mut Verdict) {
         let Self { branch, lane, chains, .. } = self;
-        let known: Highest<_> = seen.iter().map(|it| (it.span.end, chains.depth(it.tip))).collect();
+        let reach = |it: &Sighting| (it.span.end, chains.depth(it.tip));
+        let known: Highest<_> = seen.iter().map(reach).collect();
+        let by_writers = seen.iter().filter(|it| it.is_from_a_writer());
+        let shown: Highest<_> = by_writers.map(reach).collect();
         for sighting in seen {
             let (depth, span) = (chains.depth(sighting.tip), sighting.span);
             let is_stale = known.before(span.start) > Some(depth);
             let missed = self.own.get((depth - chains.depth(self.base)) as usize);
             let missed = missed.filter(|_| is_stale);
             let holds = match sighting.how {
-                How::Read(Source::Writer(_)) | How::Inherited(Fork { asked: None, .. }) => {
-                    !is_stale
+                How::Read(Source::Writer(compute)) => {
+                    let is_still_committing = missed.is_some_and(|it| it.commit.compute == compute)
+                        && known.before(span.start) == Some(depth + 1)
+                        && shown.before(span.start) <= Some(depth);
+                    !is_stale || is_still_committing
                 }
+                How::Inherited(Fork { asked: None, .. }) => !is_stale,
                 _ => true,
             };
             let missed = missed.map(|write| write.commit);

@@ -143,6 +143,18 @@ fn a_deposed_compute_may_finish_a_read_and_neither_begin_one_nor_commit() {
 }
 
 #[test]
+fn only_the_compute_that_is_committing_may_lack_what_a_fork_has() {
+    let on_old = Source::Writer(OLD);
+    let in_flight =
+        || Story::new().third_write(Outcome::Unknown).fork(None, 320).read(FORK, ON_NEW, 3);
+    in_flight().read(MAIN, on_old, 2).breaks(&[]);
+    in_flight().read(MAIN, ON_NEW, 2).breaks(&[SavedCommitsSurvive]);
+    in_flight().read(MAIN, on_old, 3).read(MAIN, on_old, 2).breaks(&[SavedCommitsSurvive]);
+    let acknowledged = Story::new().commit(MAIN, OLD, 2, 3).fork(None, 320).read(FORK, ON_NEW, 3);
+    acknowledged.read(MAIN, on_old, 2).breaks(&[SavedCommitsSurvive]);
+}
+
+#[test]
 fn the_past_shows_just_the_commits_before_its_position() {
     for (at, tip, is_right) in [(210, 1, true), (210, 2, false), (220, 2, true), (220, 1, false)] {
         let story = Story::new().read(MAIN, Source::Past(Lsn(at)), tip);
