@@ -128,3 +128,22 @@ It also hangs disks and drops unsynced writes.
 | `e84e156` | `make promises`, ten minutes, with up to 320 runnable processes | 69 | 48,621 | **failed**: no page was read within 1.5 s during one loss of the majority |
 | `e84e156` | `make fuzz`, ten minutes | | 12,634 steps | passed |
 | `e6f5807` | `make fuzz`, an hour | | 31 rounds | **2 failed**, through [a fault](../journal/bugs/init-fork-that-nobody-logged.md) that is now mended |
+
+## With forwarders, early starts and cluster version 8
+
+All of these shared 32 cores with builds and other tests, at load averages of 115 to 240. A *weight* is the niceness of the run's sessions (`/proc/PID/autogroup`). The last six kept their data in memory.
+
+| Commit | Check | Weight | Operations | Result |
+|---|---|---|---|---|
+| earlier ones | `make promises`, two seeds | 0 | 3,678 | **both failed**: no page was read, with or without a fault, service did not return, and in one computes ended |
+| an earlier one | the upgrade from 0.3 | 0 | 97,168 | **failed**: one run timed out, after 242 page misses of 95 ms each |
+| `a013ef6a` | `make promises SEED=1`, on disk | -10 | | **ended by hand** after 90 s without a page read |
+| `a013ef6a` | `make promises SEED=1` | -10 | 6,602 | all kept, with only 28 pages read |
+| `a013ef6a` | the upgrade from 0.3, seed 2 | -20 | 146,614 | **failed**: five runs timed out and two computes did not start, within a minute in which the machine stalled. Hosts of both releases then took 5 to 15 s to start a compute |
+| `b6420da5` | `make rolling-upgrade SEED=1` | -20 | 88,171 | **failed** by [a fault of the checker](bugs/check-demanded-a-commit-in-flight.md). The corrected checker passes that record |
+| `b6420da5` | `make promises SEED=1` | -20 | 18,921 | all kept |
+| `b6420da5` | the upgrade from 0.3, seed 2 | -20 | 192,028 | all kept |
+| `b6420da5` | `aimed-kill` and `aimed-pause`, seed 11, 90 s | 0 | 2,975 | all kept |
+
+The kernel's `schedstat` showed the starvation. At a weight of -10, the nodes' threads waited for a processor about 30 to 70 times as long as they ran, and the median read of a page took 926 ms if it ended within its 1.5 s at all.
+At -20, in the upgrade's lighter load, they waited one to two times as long as they ran, and that read took 77 ms.
