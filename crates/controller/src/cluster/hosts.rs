@@ -8,7 +8,8 @@
 //! All of this is a function of what a controller has in memory, so it can be guessed before a commit.
 //!
 //! A first branch shares no pages, so it goes beside its client's gateway, which spares every query
-//! a round trip.
+//! a round trip. So does a fork that a client wakes through the gateway in its URL, which was chosen
+//! beside a host with its pages.
 
 use silt_base::{Error, NodeName, PostgresVersion, Result, TenantId};
 use silt_wire::Role;
@@ -39,6 +40,8 @@ const BUSY_PRIMARIES_PERCENT: u64 = 20;
 pub struct PlacementHints<'a> {
     /// The one that the first client has reached.
     pub gateway: Option<NodeName>,
+    /// Whether later clients will reach that one too, and not whichever a balancer picks.
+    pub is_gateway_in_url: bool,
     /// The one that must call the host.
     pub controller: Option<NodeName>,
     /// Unless it is the tenant's first timeline, whose pages no other compute has read.
@@ -62,13 +65,15 @@ pub fn host<'a>(roster: &'a Roster, hints: PlacementHints) -> Result<&'a Known> 
     let is_crowded = |node: &Known| {
         node.status.busy_percent >= CROWDED_PERCENT && node.is_overworked_among(&hosts)
     };
+    let machine = gateway.and_then(Known::machine);
+    let is_near = |node: &Known| machine.is_some() && node.machine() == machine;
     let best = if let Some(tenant) = hints.fork_of {
         let (light, rank) = (within(SLACK_FOR_PAGES, &hosts), order_of_forks(roster, tenant));
-        light.into_iter().min_by_key(|node| (is_crowded(node), rank(node)))
+        let is_relayed = |node: &Known| hints.is_gateway_in_url && !is_near(node);
+        light.into_iter().min_by_key(|node| (is_crowded(node), is_relayed(node), rank(node)))
     } else {
-        let machine = gateway.and_then(Known::machine);
         let mut near = within(SLACK_FOR_GATEWAY, &hosts);
-        near.retain(|node| machine.is_some() && node.machine() == machine && !is_crowded(node));
+        near.retain(|node| is_near(node) && !is_crowded(node));
         let light = within(SLACK_FOR_NOTHING, if near.is_empty() { &hosts } else { &near });
         light.iter().copied().min_by_key(|node| (node.is_overworked_among(&light), node.load()))
     };
@@ -337,6 +342,24 @@ mod tests {
         }));
         placed.dedup();
         assert_eq!((placed.len(), Some(placed[0])), (3, home(&roster, tenant)), "{placed:?}");
+    }
+
+    #[test]
+    fn a_fork_wakes_beside_the_gateway_in_its_url_and_behind_a_balancer_at_its_home() {
+        let mut roster = roster_of(Role::Compute, &[]);
+        ["a", "b"].into_iter().for_each(|host| report(&mut roster, name(host), 0, 0));
+        let tenant = TenantId::generate();
+        let usual = home(&roster, tenant).unwrap();
+        let other = name(if usual == name("a") { "b" } else { "a" });
+        hear(&mut roster, Role::Gateway, "gate", |it| it.row.address = format!("{other}:7404"));
+        let (fork_of, gateway) = (Some(tenant), Some(name("gate")));
+        let cases = [(true, 0, other), (false, 0, usual), (true, 80, usual)];
+        for (is_gateway_in_url, busy_percent, expected) in cases {
+            report(&mut roster, other, 0, busy_percent);
+            let hints =
+                PlacementHints { fork_of, gateway, is_gateway_in_url, ..Default::default() };
+            assert_eq!(chosen(&roster, hints), expected, "{is_gateway_in_url} at {busy_percent}%");
+        }
     }
 
     #[test]

@@ -32,14 +32,20 @@ impl Waker {
             Occasion::Login { gateway, .. } => Some(gateway),
             Occasion::Start(_) | Occasion::Takeover(_) => None,
         };
+        let is_gateway_in_url = self.logins.gateway_address.is_none();
         let (controller, mut postgres) = (Some(self.nodes.me()), None);
         loop {
             // Hosts that have declined are asked again once no other is left.
             let mut tried = [&avoid[..], &declined].concat();
             let has_choice = declined.len() < DECLINES_MAX && self.has_other_host(postgres, &tried);
             let shunned = if has_choice { &tried } else { &avoid };
-            let hints =
-                PlacementHints { gateway, controller, avoid: shunned, ..Default::default() };
+            let hints = PlacementHints {
+                gateway,
+                is_gateway_in_url,
+                controller,
+                avoid: shunned,
+                ..Default::default()
+            };
             let launch = match self.record_wake(path, occasion, hints).await {
                 Err(error)
                     if began.elapsed() <= WAKE_TIMEOUT
