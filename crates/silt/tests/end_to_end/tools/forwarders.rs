@@ -241,7 +241,8 @@ async fn the_github_action_starts_a_proxy() {
     let cluster = Cluster::builder().arguments("--tls").start().await;
     cluster.silt("tenant create shop").await;
     let (outputs, token) = (cluster.dir().join("outputs"), cluster.secret("operator.token"));
-    let path = format!("{}:{}", Cluster::binary().parent().unwrap().display(), env!("PATH"));
+    let (programs, inherited) = (Cluster::binary(), std::env::var("PATH").unwrap());
+    let path = format!("{}:{inherited}", programs.parent().unwrap().display());
     let mut step = Command::new(repository_file("integrations/github-action/branch.sh"));
     step.env("GITHUB_OUTPUT", &outputs).env("RUNNER_TEMP", cluster.dir()).env("PATH", path);
     step.env("SILT_URL", cluster.api_url().await).env("SILT_TOKEN", &token);
