@@ -75,8 +75,10 @@ async fn a_cancelled_copy_of_a_database_does_not_wait_for_its_own_read() {
     let cluster = builder.setting("SILT_POSTGRES_SETTINGS", "autovacuum=off").start().await;
     for (tenant, major) in [("older", 16), ("newer", 17)] {
         cluster.silt(&format!("tenant create {tenant} --postgres {major}")).await;
-        let main = format!("{tenant}/main");
-        let (copier, watcher) = (cluster.connect(&main).await, cluster.connect(&main).await);
+        // A primary would find the page in its scratch.
+        let fork = format!("{tenant}/fork");
+        cluster.silt(&format!("branch create {fork}")).await;
+        let (copier, watcher) = (cluster.connect(&fork).await, cluster.connect(&fork).await);
         let pid = copier.number("select pg_backend_pid()").await;
         let event = format!("select wait_event from pg_stat_get_activity({pid})");
         let waits_for =
@@ -84,7 +86,7 @@ async fn a_cancelled_copy_of_a_database_does_not_wait_for_its_own_read() {
         copier.execute("create database warm strategy file_copy").await;
         watcher.execute("create table filler (n int); select pg_cancel_backend(0)").await;
 
-        let postmaster = cluster.api().await.compute(tenant, "main").await.unwrap().pid;
+        let postmaster = cluster.api().await.compute(tenant, "fork").await.unwrap().pid;
         let title = |pid: &i32| std::fs::read_to_string(format!("/proc/{pid}/cmdline"));
         let mut processes = family(postmaster.cast_signed()).into_iter();
         let checkpointer =
