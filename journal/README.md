@@ -15,6 +15,8 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 
 - [The main job](main-job-and-target.md): why one number, the p99 of a pull-request run's excess.
 - [Where the time goes](where-the-time-goes.md): the full fleet's phases beside their limit, and what its machines did meanwhile.
+- [The client asks the quorum](the-client-asks-the-quorum.md): one round trip for a statement, with no clock; [the term port](the-term-port.md) and [the forwarder](the-forwarder.md).
+- [Starting beside the commit](starting-beside-the-commit.md): three chains that now overlap, and one gate.
 - [The baseline](baseline.md): the first version that worked, and the burst that broke it.
 - [The main job on 17 machines](many-machines.md): what doubling gains, and the tenant that capped it.
 - [A benchmark in the customer's shape](a-true-benchmark.md): 2,000 tenants, rows of any size that can be checked, and what it leaves out.
@@ -40,6 +42,7 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 
 - [Replay in Rust](replay-in-rust.md): no Postgres process on a page server.
 - [Runs, blocks and compression](layer-format.md): the format of layers.
+- [Directories in pages](paged-directories.md), [merges in sections](merges-in-sections.md) and [partly resident shards](partly-resident-shards.md): what 2 TB needs.
 - [Cold tenants](cold-tenants.md): few, large, parallel requests to object storage, and a cache that outlives a restart.
 - [Short chains](short-chains.md): images are made at ingest, so a read replays little.
 - [Ingest against crash recovery](ingest-speed.md): the same bytes on both sides, and a second thread.

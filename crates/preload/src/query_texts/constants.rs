@@ -53,6 +53,8 @@ impl Assignment {
         }
         let is_value = *self == Self::BeforeValue;
         *self = match *self {
+            // The start of `U&"value"`.
+            Self::BeforeValue if is(b"u") || is(b"&") => Self::BeforeValue,
             Self::InName { is_custom: true } if is(b"=") || is(b"to") => Self::BeforeValue,
             Self::InName { is_custom } if is_of_word(&token[0]) || b".\"".contains(&token[0]) => {
                 Self::InName { is_custom: is_custom || token.contains(&b'.') }
@@ -153,6 +155,7 @@ mod tests {
                 r#"do $$ begin set local a.b to ?; SET "a.c"=?; update t set d = e; end $$"#,
             ),
             ("alter function f set a . b = /**/ secret", "alter function f set a . b = /**/ ?"),
+            (r#"alter function f set a.b = U&"secret""#, "alter function f set a.b = ???"),
             ("create function f() as $$secret$$", "create function f() as ?"),
         ] {
             let wanted = if shown.is_empty() { text } else { shown };
