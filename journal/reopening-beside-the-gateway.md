@@ -13,4 +13,4 @@ A fork's URL names the gateway beside its tenant's usual host at that moment. A 
 | Wake every fork beside its client's gateway | Behind a balancer that is any gateway, so forks would lose their pages and gain nothing for later sessions |
 | Do so only if the URL names gateways | **Chosen** |
 
-**Cost.** If that host has lost the tenant's pages, the session misses them once, where a relay costs every request. The gain was not timed by itself.
+**Cost.** If that host has lost the tenant's pages, the session misses them once, where a relay costs every request. The gain was not timed by itself. In three later turns, no reopened branch was among the three slowest runs.

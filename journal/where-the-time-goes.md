@@ -63,3 +63,23 @@ So the order of work stands: ask the quorum beside the request, shorten the star
 - **Three cores of its own did not carry stock Postgres** in the first turn, because the hypervisor withheld 45% of them. It fell 12 s behind, its times grew fourfold, and the median excess came out as −2,317 ms with no complaint.
   The benchmark now fails if stock Postgres falls behind. The second turn timed it after the runs, on a cluster that was idle by then, which may flatter it: a round trip to it took 5.6 ms during the runs.
 - A busy loop seemed a good test of whether machines are quiet. It is not. Measure round trips under load instead.
+
+## With the forwarder and the early start
+
+The fleet of 100 tenants with a cache of 4 GiB, 120 runs a turn, on a quiet machine of 32 cores with a round trip of 2.4 to 2.5 ms. Each program ran its own benchmark, in turns. No answer was wrong.
+
+| | Release 0.3 | Now |
+|---|---|---|
+| Excess, p50 | 270, 261, 258 | 169, 163, 166 |
+| Excess, p99 | 442, 480, 442 | 393, 371, 376 |
+| Round trips to the first answer | 30, 28, 31 | 22, 22, 22 |
+| A primary's commit p99, with runs over without | 1.18, 1.17, 1.11 | 1.36, 1.35, 1.24 |
+| Django's suite, over stock Postgres's 41 to 44 s | | 1.30, 1.21, 1.26 |
+
+**The prototypes had 103 / 262, so the finished code gives back about 60 and 110 ms.** Their round trip was 2.0 ms, and they had no safety checks; the rest is not explained.
+The commits' ratio has risen. Release 0.3 had 1.28 to 1.38 under the newer benchmark, so the cause may be the benchmark, or a fork's first second of ordinary priority. They were not told apart.
+
+An earlier turn gave each part's median, in ms: 19 for the fork and 46 for its connection, 55 for 19 commits, 45 for 22 rounds that must follow the work, and 37 for 10 misses.
+
+All nine of the slowest runs were on the two busiest tenants. Seven had a small migration, and their tests took 810 to 870 ms where stock Postgres took 430 to 480 for all the SQL.
+Such runs had 43 to 65 misses of 2.9 ms in the earlier turn. With page servers on the hosts' machines and a cache of 75 MB, one turn gave 160 / 737, and its slowest runs were index builds with 171 to 340 misses of 1.2 to 1.6 ms.

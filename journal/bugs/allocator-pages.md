@@ -53,4 +53,8 @@ So giving freed memory back at once does not mend it, though the allocator's del
 Those are 256 for merges, 128 for uploads, 64 for flushes and 256 for WAL that is being decoded. Only the cache gives way, here by 205 MiB at most.
 The runtimes `layers` and `ingest` also lack the main one's limit on threads for files, and had 59 and 43 threads near the peak. No profile of the heap was taken.
 
-**Not tried:** letting memtables give way as the cache does, and limiting those threads. Both change when ingest waits, and need measuring on a quiet machine.
+**Memtables now give way as the cache does**, down to a quarter, and the allocator is told to return what is free at each look while memory is short.
+**That does not mend it.** On a quiet machine of 32 cores, with a release build and the cluster's directory in memory, the script's peak was 1,694 MiB against 1,280, in one run.
+The program before the change was not run there, so the change's own gain is unknown. We guessed that 384 MiB more to give would do, and again took no profile of the heap.
+
+**Not tried:** that profile, which should come first; limiting the threads for files; and holding merges and uploads back while memory is short.
