@@ -57,6 +57,19 @@ tests:
           - exp_labels: { severity: ticket }
             exp_annotations: { summary: The catalog has had no backup for 40m 0s }
 
+  - name: etcd fills
+    interval: 1m
+    input_series:
+      - { series: silt_controller_catalog_bytes, values: 59x20 70x20 }
+      - { series: silt_controller_catalog_quota_bytes, values: 100x41 }
+    alert_rule_test:
+      - { eval_time: 25m, alertname: SiltCatalogFilling }
+      - eval_time: 35m
+        alertname: SiltCatalogFilling
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: etcd is at 70% of its quota }
+
   - name: nobody releases the deletions of an old catalog
     interval: 1m
     input_series:

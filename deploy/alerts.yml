@@ -51,6 +51,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.node }} cannot read or write the catalog" }
 
+      - alert: SiltCatalogFilling
+        expr: max(silt_controller_catalog_bytes / (silt_controller_catalog_quota_bytes > 0)) > 0.6
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "etcd is at {{ $value | humanizePercentage }} of its quota" }
+
       - alert: SiltCatalogBackupOld
         expr: max(silt_controller_catalog_snapshot_age_seconds) > 30 * 60
         for: 1m

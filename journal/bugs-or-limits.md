@@ -8,11 +8,9 @@ has only what is not built, and what is itself promised. To keep a bug in both w
 
 ## Passwords of roles, and URLs of revoked tokens
 
-**Verdict: no promise is broken.** That a branch's password opens every ordinary role is itself [a promise](../docs/access.md#roles), and imports remove roles' own
-passwords. Revocation promises that the *token* stops working, and it does. A branch has one password, whoever fetched it, and its URL is promised to last.
-To void it with a token would end every other holder's sessions; a password for each token or role is a feature that is not built.
-
-It stays among the known issues because Postgres takes `CREATE ROLE … PASSWORD` without a word, so a user may rely on it.
+**Verdict: no promise is broken.** That a branch's password opens every ordinary role is itself [a promise](../docs/access.md#roles).
+Revocation promises that the *token* stops working, and it does. A branch has one password, whoever fetched it, and its URL is promised to last.
+To void it with a token would end every other holder's sessions. For a login that can be ended by itself, give a role [its own password](passwords-of-roles.md).
 
 ## Floods
 
@@ -38,7 +36,7 @@ These were described only as limits or as design. This review tried no fix.
 | A replaced compute answers `BEGIN` and the like | it answers no request that arrives after the takeover | a quorum round for replies that carry no data, which [was taken out](one-round-for-each-request.md) for speed |
 | While an acceptor is away, a time can be 10 ms off | a time shows nothing later | two stamps that close count as one, or else nearly every time under load would be refused |
 | A failed statement's secret is logged if nothing marks it as a password | secrets show in no log | [logging no statements](bugs/logs-kept-secrets.md), which explain failed runs |
-| A hash leaves 0 and -1 as they are | no original reaches the cluster | another permutation, since this one keeps sign and size |
+| A hash leaves 0 and -1 as they are | no original reaches the cluster | another permutation. One that moves 0 must turn a positive number into 0, or 0 into a negative one, so `CHECK (n > 0)` or `CHECK (n >= 0)` would fail the copy; so would `CHECK (n >= -1)` if -1 moved. It would also change hashes that a refresh must keep |
 | A drain cuts a run that outlasts its timeout, and a lone node does not drain | a drain fails no run | moving a session between machines, or a stop without a bound |
 | A URL with one gateway fails with it | a URL outlives a gateway | [those drivers take one host](bugs/two-gateways-and-one-host-drivers.md) |
 | A fork at an old LSN can wait for object storage | forks are made without it | every record's bounds on a page server's disk |

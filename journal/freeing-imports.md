@@ -25,7 +25,21 @@ Only the last was built.
   would then have seen the table again. So the image's manifest lists the freed bounds, and erasures over them stay.
 - Opening an image still waits for one request, that for its first manifest. A later one is looked for in the background, and when a layer is missing.
 
+## Small tables
+
+At first a layer stayed unless erasures covered all between its bounds. The keys between two tables are never erased, so 400 dropped tables of 100 MiB together freed nothing.
+From cluster version 9 a layer is written again without its erased keys, if they are a fifth of it.
+
+Until then an image never gained a layer, and so whoever had any manifest could delete what that did not list. Now a new layer's name has the number of the manifest that it is meant for,
+and only layers up to the deleter's own number go. Only the first shard's owner rewrites, since all shards would do the same work and all but one would lose the race for the manifest.
+On a cluster, those 400 tables are now freed. The tests are in `crates/layers/tests/store/imports.rs`, and the model does it too.
+
+## Pages that were only updated
+
+Their copies in the import stay, which wastes at most the import's size. An update is a record that is replayed on the imported page, so the copy is still read until the chain is cut.
+After that, freeing it would take two more things. Every reader would have to know that its manifest of the timeline is as new as the one that has the later image.
+And a layer holds the pages of all shards, so one owner would have to read the confirmed manifests of all the others. Neither is built.
+
 ## Cost
 
-A layer that holds the end of a dropped relation and the start of another stays, so small tables free nothing. Nor do pages that were only updated.
-Each cleanup of an imported tenant's first timeline reads the directories of its layers that have erasures, and lists the image's manifests.
+Each cleanup of an imported tenant's first timeline reads the directories of its layers that have erasures, and those of the image's layers that erasures touch, and lists the image's manifests.

@@ -35,10 +35,7 @@ void, and the next copies those files. A directory that needs recovery thus take
 The other pages go from the source into the upload. Each file's inode, size and times are compared with the first listing before and after a piece reads it, and a piece
 ends only after that. `pg_checksums` would have read the holes, on one core, so the checksums are now ours.
 
-## Not built: a running server without a copy
-
-A base backup is one stream, which cannot resume, and whose pages are torn until its WAL is replayed. Uploading large files as they pass would need the pages that this WAL touches read back, and a second run over
-the first, with truncations and drops. So a running server still needs room for a copy, and only its upload resumes.
+A running server needed a whole copy at first. [It no longer does](import-of-a-running-server.md).
 
 ## Roofline
 

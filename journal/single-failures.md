@@ -68,7 +68,7 @@ frozen. What did wait was the controller's call to a frozen page server.
 
 **The cost.** Two pings for each fork that starts, and a longer URL. Pings that a starved node misses move new forks away from their cached pages.
 
-## What still takes over 2 s
+## What took over 2 s in release 0.3
 
 - A URL from before the failure, as of a reopened branch, pays the 2 s timeout and then wakes: 2.5 s. So does a fork whose machine fails between the ping and the answer, which is probably the 2.5 s above.
 - tokio-postgres, which the benchmark uses, applies that timeout only to TCP's handshake. With an older URL it waits for as long as a gateway's process is frozen.
@@ -79,3 +79,42 @@ frozen. What did wait was the controller's call to a frozen page server.
 
 After [these](bugs/runs-ended-after-a-thaw.md) [fixes](bugs/forks-waited-for-a-look-at-the-witnesses.md), a zone was frozen, slowed and killed once each under 313 runs, at `--rate 20000`,
 unoptimized and at a load average of 150. None failed. The longest waits were 2.7, 4.1 and 3.0 s, and 1.3 s in the calm.
+
+## Slow nodes, and a burst on a release build
+
+`far.sh` now also slows a zone by 100 ms a round trip, and a disk by freezing its file system for 200 ms at a time. Throttling a control group would have stalled the machine's one journal for everybody.
+
+| Wait | Change | Gain by itself |
+|---|---|---|
+| a fork, for the dead host of an idle branch | [acceptors remember its writer](bugs/fork-waited-for-a-dead-host.md) | 8,975 to 28 ms |
+| a reopened branch, for its gateway | a forwarder tries the next after 500 ms, or after 50 ms without TCP's handshake, and not after 2 s | not timed alone |
+| a reopened branch, for a frozen host | a wake pings the host beside its commit, as a fork does | 500 ms, and not until the host counts as down |
+| everything, in a slow zone | a node that is far from most controllers is degraded, and a page server there gives up its awake shards | the verdict came within 0.6 s |
+| the catalog, for its slow leader | controllers ask it to hand over | that came after 1.1 to 2.6 s |
+
+A late answer does not tell a slow network from a starved process, and a busy machine must not take its own nodes out. So a late heartbeat is followed by a bare TCP handshake, whose time the kernel measures.
+
+One turn of `7dcb7349`, at 60,000 runs an hour on 32 quiet cores (`--burst --largest 3000 --tests 10 --quiet 2s --recovery 7s`). Each fault met about 200 runs, and calm was 0.42 s. The longest whole wait, in seconds, with reopened branches:
+
+| | Killed | Frozen | Cut off | Slow disk | Slow network |
+|---|---|---|---|---|---|
+| acceptor | 0.4 | 0.5 | 0.5 | 1.3 | |
+| page server | **2.0** | **2.2** | 0.4 | 0.6 | |
+| controller | 0.6 | 0.8 | 0.7 | | |
+| compute host | 0.5 | 0.5 | **2.5** | 1.2 | |
+| gateway | 0.5 | 1.0 | | | |
+| etcd's leader | 1.3 | 1.4 | 1.7 | 1.0 | |
+| a zone, with that leader | 1.2 | **2.2** | 1.96 | | **3.2, 6.4, 2.1** |
+| S3 | 1.3 | 1.3 | 1.4 | | |
+
+Of 6,792 runs, seven failed, all on a killed machine. Less the calm wait, the slow zone and one reopened branch beside the cut host miss the goal.
+
+**A mistake.** In the slow zone's 6.4 s, etcd's lead was handed over three times in 3 s. To the controller in that zone, the follower beside it seemed to wait for a slow leader. Now every follower must be near.
+That has a test, but the burst was not repeated.
+
+**What is left,** by reading and not traced:
+
+- Runs that begin in a slow zone's first half second still use its controller, and wait for etcd's leader until that has handed over. Their forks took up to 2.4 s.
+- When a page server fails, a start waits up to 1.5 s for its successor, which has to ingest a busy primary's WAL since the last upload.
+- The reopened branch beside the cut host took 2.0 s to connect. Its start was probably on its way to that host.
+- A direct client with an older URL still pays libpq's 2 s for a lost gateway, and stays with a slow one.

@@ -6,6 +6,7 @@
 #   start HOST       on each machine, with its own name: starts its roles in the background
 #   stop             ends what `start` began on this machine, and deletes its data
 #   bench ARGUMENT…  on a machine of its own: waits for the nodes, and runs `silt bench ARGUMENT…`
+#   run COMMAND…     the same for any command, which gets the variables that lead `silt` to the cluster
 #
 # Options come first. Hosts are DNS names, separated by commas, and one may have several roles.
 #
@@ -28,8 +29,8 @@
 # Each machine is a zone of its own, unless SILT_ZONE names one.
 # Nodes take their settings from SILT_* variables. Bytes over the network and processor time are
 # reported if every machine has prometheus-node-exporter.
-# With STANDBYS=1, as `bench commit` needs, stock Postgres waits for one of two standbys on the first
-# two acceptors' machines.
+# With STANDBYS=1, as `bench commit` and `bench primaries` need, stock Postgres waits for one of two
+# standbys on the first two acceptors' machines.
 set -euo pipefail
 
 here=$(dirname "$(realpath "$0")")
@@ -185,10 +186,10 @@ stop() {
   rm -rf "$data"/{processes,objects,etcd,controller,acceptor,pageserver,compute,gateway,stock}
 }
 
-bench() {
+join_as_client() {
   local urls=("$(each https://@:7490 control)" "$(each https://@:7491 acceptors)"
     "$(each https://@:7492 pageservers)" "$(each https://@:7493,https://@:7494 compute)")
-  local nodes report status=0
+  local nodes
   set_processors_aside ''
   nodes=$(IFS=, && tr , '\n' <<<"${urls[*]}" | wc -l)
   urls+=("$(each http://@:$S3_PORT objects)")
@@ -206,6 +207,16 @@ bench() {
     ((SECONDS < 120)) || fail "Not all of the $nodes nodes are up."
     sleep 1
   done
+}
+
+run() {
+  join_as_client
+  SILT=$SILT exec "$@"
+}
+
+bench() {
+  local report status=0
+  join_as_client
   # A benchmark that fails is a result too, so its report is printed first.
   report=$("$BENCH" --json bench "$@") || status=$?
   jq --compact-output --arg commit "${COMMIT:-unknown}" --arg command "$*" --argjson status $status \
@@ -216,6 +227,6 @@ bench() {
 
 case ${1:-} in
 secrets) make_secrets ;;
-start | stop | bench) "$@" ;;
+start | stop | bench | run) "$@" ;;
 *) fail "Give one of the commands at the top of this file." ;;
 esac

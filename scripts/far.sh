@@ -17,13 +17,16 @@
 #   --object-tail MS        one request to it in fifty is slower still, by this much on average [0]
 #   --gbit N                what each host can send, in gigabits a second [10]
 #   --mtu BYTES             [9000]
+#   --own-disks true        each host gets a file system of its own, as `slow-disk` needs [only for
+#                           a benchmark that names that fault]
 #
 # The cluster's hosts are control1-3, acceptor1-3, pages1-3, compute1-3, objects and client. They are
 # network namespaces with no route out, and share this machine's processors, memory, disk and clock.
 # With LAYOUT=together there are no pages1-3, and each of compute1-3 also runs a page server.
-# HOW is kill, freeze, cut or slow. The last two hit a whole host: it loses every packet, or its round
-# trips take 100 ms longer. WHAT is acceptor, pageserver, controller, compute, gateway, etcd-leader,
-# s3, or zone: the hosts with the number of etcd's leader. A frozen zone is also cut off.
+# HOW is kill, freeze, cut, slow or slow-disk. The last three hit a whole host: it loses every packet,
+# its round trips take 100 ms longer, or each write to its disk waits up to 200 ms. WHAT is
+# acceptor, pageserver, controller, compute, gateway, etcd-leader, s3, or zone: the hosts with the
+# number of etcd's leader. A frozen zone is also cut off.
 # FAR_DIR holds their files [/var/tmp/silt-far]; give each network that runs at once its own.
 # The cluster is bench-cluster.sh's, so SILT, BENCH and the SILT_* settings are passed on to that.
 set -euo pipefail
@@ -41,7 +44,7 @@ fail() {
   exit 2
 }
 
-declare -A option=([round-trip]=1.5 [object-round-trip]=20 [object-tail]=0 [gbit]=10 [mtu]=9000)
+declare -A option=([round-trip]=1.5 [object-round-trip]=20 [object-tail]=0 [gbit]=10 [mtu]=9000 [own-disks]=false)
 while [[ ${1:-} == --* ]]; do
   [[ -v option[${1#--}] ]] || fail "There is no option $1. The top of this file lists them."
   option[${1#--}]=${2:?$1 needs a value}
@@ -97,7 +100,31 @@ inhabitants() {
   done
 }
 
+# A file system can be slowed without its machine's other users noticing only if it is the host's own.
+make_disk() {
+  mkdir -p "$dir/data/$1"
+  truncate -s 32G "$dir/data/$1.disk"
+  mkfs.ext4 -q -E lazy_itable_init,lazy_journal_init -J size=64 "$dir/data/$1.disk"
+  mount -o loop,noinit_itable "$dir/data/$1.disk" "$dir/data/$1"
+}
+
+# Holds a host's writes back in bursts, until `quicken_disks`.
+slow_disk() {
+  mountpoint -q "$dir/data/$1" || fail "$1 has no disk of its own: start the cluster with --own-disks true."
+  touch "$dir/struck/slow-disk-$1"
+  setsid -f flock --shared "$dir/links" sh -c \
+    'while [ -e "$0" ] && fsfreeze --freeze "$1"; do sleep 0.2; fsfreeze --unfreeze "$1"; sleep 0.01; done' \
+    "$dir/struck/slow-disk-$1" "$dir/data/$1" >>"$dir/logs/far.log" 2>&1 </dev/null
+}
+
+quicken_disks() {
+  rm -f "$dir"/struck/slow-disk-*
+  [ ! -e "$dir/links" ] || flock "$dir/links" true
+}
+
 down() {
+  local disk
+  quicken_disks
   if is_up; then
     local signal
     for signal in TERM 0 0 0 KILL; do
@@ -107,6 +134,9 @@ down() {
     done
     kill "$(cut -d' ' -f1 "$dir/ready")"
   fi
+  for disk in "$dir"/data/*.disk; do
+    ! mountpoint -q "${disk%.disk}" || umount --lazy "${disk%.disk}"
+  done
   rm -rf "$dir"/{ready,net,struck,links,hosts,far,data,secrets}
 }
 
@@ -158,6 +188,7 @@ cluster() {
   rm -rf "$dir"/logs/*/
   on client secrets >"$dir/logs/secrets.log" 2>&1 || fail "$(<"$dir/logs/secrets.log")"
   local host starts=()
+  [ "${option[own-disks]}" != true ] || for host in "${NODES[@]}"; do make_disk "$host"; done
   for host in objects "${NODES[@]}"; do
     on "$host" start "$host" >&2 &
     starts+=($!)
@@ -181,7 +212,7 @@ set_link() {
 strike() {
   local how=${1%%:*} what=${1#*:} leader hosts program=" serve ${1#*:} " host process victims=()
   is_up || fail "No cluster is up in $dir."
-  [[ $how =~ ^(kill|freeze|cut|slow)$ ]] || fail "There is no fault $1. The top of this file lists them."
+  [[ $how =~ ^(kill|freeze|cut|slow|slow-disk)$ ]] || fail "There is no fault $1. The top of this file lists them."
   leader=$(etcd_leader)
   [ -n "$leader" ] || fail "etcd has no leader."
   case $what in
@@ -205,12 +236,13 @@ strike() {
       } >"$dir/struck/killed-$process"
     done
   done
-  if [[ $how =~ cut|slow || $1 == freeze:zone ]]; then
+  if [[ $how =~ ^(cut|slow)$ || $1 == freeze:zone ]]; then
     for host in "${hosts[@]}"; do set_link "$host" "$([ "$how" = slow ] && echo s || echo c)"; done
   fi
   case $how in
   kill) kill -KILL "${victims[@]}" ;;
   freeze) kill -STOP "${victims[@]}" && echo "${victims[@]}" >>"$dir/struck/frozen" ;;
+  slow-disk) for host in "${hosts[@]}"; do slow_disk "$host"; done ;;
   esac
   echo "${hosts[@]}"
 }
@@ -218,6 +250,7 @@ strike() {
 mend() {
   local file saved
   is_up || fail "No cluster is up in $dir."
+  quicken_disks
   dd if=/dev/zero of="$dir/links" bs="$(stat -c %s "$dir/links")" count=1 conv=notrunc status=none
   [ ! -e "$dir/struck/frozen" ] || xargs kill -CONT <"$dir/struck/frozen"
   ulimit -n "$(ulimit -Hn)"
@@ -232,11 +265,12 @@ mend() {
 # A gateway shares its host with a compute host, so cutting off one cuts off both.
 faults() {
   echo {kill,freeze,cut}:{acceptor,pageserver,controller,compute,etcd-leader,zone,s3} \
-    {kill,freeze}:gateway | tr ' ' ,
+    {kill,freeze}:gateway slow:zone slow-disk:{acceptor,pageserver,compute,etcd-leader} | tr ' ' ,
 }
 
 export SILT_FAULT_SCRIPT=$self FAR_DIR=$dir
-[ "${*:1:2}" != "bench commit" ] || export STANDBYS=1
+[[ ! ${*:1:2} =~ ^bench\ (commit|primaries)$ ]] || export STANDBYS=1
+[[ $* != bench*slow-disk:* ]] || option[own-disks]=true
 case ${1:-} in
 up | run | check | strike | mend | faults | down) "$@" ;;
 cluster) cluster; trap - EXIT ;;

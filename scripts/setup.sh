@@ -15,8 +15,9 @@ if [ "${1:-}" = --tests ]; then
     bison dpkg-dev flex                                   # Postgres's own test suites
     etcd-client iproute2 libfaketime nftables             # the check of the promises
     chromium chromium-driver python3-selenium             # the console
+    python3-pytest-xdist python3-venv                     # the plugin for pytest, and tools from PyPI
     pgbouncer                                             # a source behind a pooler
-    prometheus                                            # promtool, for the alerts
+    prometheus                                            # tests the alerts and the dashboard
     postgresql-15-postgis-3 postgresql-15-postgis-3-scripts # an extension with its own indexes
     python3-asyncpg python3-psycopg2 python3-sqlalchemy   # drivers
     ruby-activerecord ruby-pg                             # Rails's
@@ -33,6 +34,7 @@ RUST_VERSION=1.95
 NEWER_POSTGRES=(16 17 18)
 # One of the places where Silt looks. Postgres's own account could not read a home directory.
 POSTGRES_PREFIX=/opt/silt/postgres
+PYTHON_TOOLS=/opt/silt/python-tools
 
 fail() {
   echo "$*" >&2
@@ -69,6 +71,13 @@ install_newer_postgres() {
   done
 }
 
+# A validator of OpenAPI, and the official client of the Model Context Protocol.
+install_python_tools() {
+  [ ! -x "$PYTHON_TOOLS/bin/openapi-spec-validator" ] || return 0
+  as_root /usr/bin/python3 -m venv "$PYTHON_TOOLS"
+  as_root "$PYTHON_TOOLS/bin/pip" install --quiet openapi-spec-validator==0.9.0 mcp==2.4.1
+}
+
 has_recent_rust() {
   local found
   found=$(rustc --version 2>/dev/null | cut -d' ' -f2) || return 1
@@ -94,4 +103,5 @@ install_rust() {
 cd "$(dirname "$0")/.."
 install_packages "${PACKAGES[@]}"
 case "${1:-}" in --tests | --postgres) install_newer_postgres ;; esac
+[ "${1:-}" != --tests ] || install_python_tools
 install_rust "$@"

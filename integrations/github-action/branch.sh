@@ -39,16 +39,43 @@ call() {
   fail_with_reply
 }
 
+digest_of() { printf '%s\n%s' "${GITHUB_REPOSITORY:-}" "$1" | sha256sum; }
+is_silts_name() { [[ $1 =~ ^[A-Za-z0-9_-][A-Za-z0-9_.-]{0,127}$ ]]; }
+
+# Turns feature/login into such as feature-login-1a2b3c4d.
+made_up_name() {
+  local plain=${1//[^A-Za-z0-9_-]/-}
+  echo "${plain:0:100}-$(digest_of "$1" | cut -c1-8)"
+}
+
+# this_tokens_name TEXT NAME: the name that this token takes, if NAME is an earlier token's fork.
+this_tokens_name() {
+  echo "${2:0:110}-$(printf '%s\n%s' "$(digest_of "$1")" "$SILT_TOKEN" | sha256sum | cut -c1-8)"
+}
+
 # The label tells this action's branch from one that only has the same name.
-digest=$(printf '%s\n%s' "${GITHUB_REPOSITORY:-}" "$BRANCH" | sha256sum)
+digest=$(digest_of "$BRANCH")
 label="github-action ${digest:0:32}"
 
-# A name that Silt does not take, or that is the parent's, becomes such as feature-login-1a2b3c4d.
 name=$BRANCH
-if [[ ! $name =~ ^[A-Za-z0-9_-][A-Za-z0-9_.-]{0,127}$ || $name == "$FROM" || $name == main ]]; then
-  name=${BRANCH//[^A-Za-z0-9_-]/-}
-  name=${name:0:100}-${digest:0:8}
+if ! is_silts_name "$name" || [[ $name == "$FROM" || $name == main ]]; then
+  name=$(made_up_name "$BRANCH")
 fi
+
+# The parent may be the branch that this action made for another name of git's.
+choose_parent() {
+  [ -n "$FROM" ] || return 0
+  local usual=$FROM own
+  if ! is_silts_name "$FROM"; then
+    if [ "$FROM" = "$BRANCH" ]; then
+      echo "::error::the inputs 'branch' and 'from' are the same, and no branch is a fork of itself"
+      exit 1
+    fi
+    usual=$(made_up_name "$FROM")
+  fi
+  own=$(this_tokens_name "$FROM" "$usual")
+  if call not_found GET "$branches/$own"; then FROM=$own; else FROM=$usual; fi
+}
 
 # Whether the branch in the last reply is one that this action made, and nobody has protected since.
 is_ours() {
@@ -69,8 +96,7 @@ exists() {
 # It keeps that name once the other fork has expired.
 choose_name() {
   local own former_parent
-  own=$(printf '%s\n%s' "$digest" "$SILT_TOKEN" | sha256sum)
-  own=${name:0:110}-${own:0:8}
+  own=$(this_tokens_name "$BRANCH" "$name")
   if call not_found GET "$branches/$own"; then
     name=$own
   elif exists && is_ours && jq -e '.url | not' "$work/reply" >/dev/null && former_parent=$(parent) &&
@@ -183,9 +209,25 @@ publish_url() {
     # No other branch has this password.
     [[ $url == *"$password"* ]] || { echo "::error::$TENANT/$name changed meanwhile; try again"; exit 1; }
   fi
+  echo "branch-name=$name" >>"$GITHUB_OUTPUT"
   echo "$output=$url" >>"$GITHUB_OUTPUT"
 }
 
+# The report has the pull request's text, so it is not printed, where the runner would look for commands in it.
+publish_report() {
+  local end file
+  call none GET "$branches/$name"
+  require_ours
+  file=$(mktemp "${RUNNER_TEMP:-/tmp}/silt-report-XXXXXX.json")
+  call none GET "$branches/$name/report"
+  cp "$work/reply" "$file"
+  call none GET "$branches/$name/report?markdown=true"
+  end=$(od -An -N16 -tx1 /dev/urandom | tr -d ' ')
+  { echo "report-file=$file" && echo "report<<$end" && cat "$work/reply" && echo "$end"; } >>"$GITHUB_OUTPUT"
+  cat "$work/reply" >>"${GITHUB_STEP_SUMMARY:-/dev/null}"
+}
+
+[[ $ACTION =~ ^(delete|report)$ ]] || choose_parent
 choose_name
 case "$ACTION" in
 create)
@@ -196,13 +238,16 @@ reset)
   { exists && require_ours && reset && renew; } || create
   publish_url
   ;;
+report)
+  publish_report
+  ;;
 delete)
   # A wrong URL or tenant is "not found" too.
   call none GET "$tenant"
   { exists && require_ours && call not_found DELETE "$branches/$name"; } || echo "$TENANT/$name is gone already."
   ;;
 *)
-  echo "::error::the action is create, reset or delete, not '$ACTION'"
+  echo "::error::the action is create, reset, report or delete, not '$ACTION'"
   exit 1
   ;;
 esac

@@ -252,7 +252,7 @@ of the correctness review by their harm. A new file needs no line here.
 - [Acceptors full of different tails could not repair each other](full-of-different-tails.md)
 - [An acceptor whose journal thread was stuck counted as healthy](stuck-journal-is-healthy.md)
 - [A reboot beside a lost disk stops commits until an operator vouches](reboot-beside-a-lost-disk.md) (open)
-- [A slow disk goes unnoticed](slow-disk-goes-unnoticed.md) (open)
+- [A slow disk goes unnoticed](slow-disk-goes-unnoticed.md)
 - [A controller of 0.2 calls a branch missing in a purge by id](purge-by-id-through-0.2.md) (open)
 - [A host on a few idle cores paces its starts](confined-host-paces-its-starts.md) (open)
 - [A tenant passes its storage limit between uploads](storage-limit-counts-only-uploads.md) (open)

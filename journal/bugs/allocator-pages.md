@@ -57,4 +57,37 @@ The runtimes `layers` and `ingest` also lack the main one's limit on threads for
 **That does not mend it.** On a quiet machine of 32 cores, with a release build and the cluster's directory in memory, the script's peak was 1,694 MiB against 1,280, in one run.
 The program before the change was not run there, so the change's own gain is unknown. We guessed that 384 MiB more to give would do, and again took no profile of the heap.
 
-**Not tried:** that profile, which should come first; limiting the threads for files; and holding merges and uploads back while memory is short.
+The threads for files stay unlimited: a store that hangs would take them all, and flushes must go on without it.
+
+## The profile, and the fix
+
+A wrapper around the allocator kept a backtrace for each live buffer of 48 KiB or more, and counted the smaller ones. mimalloc's own walk over its pages, with `mincore`, told how much of each size was resident.
+The load was that of the known issue's script: ten tenants each insert 500 MB of random rows into a table with an index on random keys, into one page server with `--memory-cache 256MiB`.
+All runs are of debug builds, with the directory in memory, on 32 cores at a load of 50 to 150.
+
+**Half of the peak was not in use.** With two fifths of the rows, the process peaked at 1,211 MiB while 610 were live:
+
+| MiB | Held by |
+|---|---|
+| 150 | memtables |
+| 260 | merges: eight layers being written, and their reads ahead |
+| 200 | flushes, WAL, the cache and all else that was live |
+| 47 | the program's own file |
+| about 550 | the allocator |
+
+In another run, about 300 MiB of the allocator's share lay in its pages for objects of up to 84 KiB, which were resident at two to three times their contents. The rest was free, and not yet given back.
+Up to 190 threads each have pages for every size. One that is laid over freed memory stays resident however little of it is used, and no collection gets that back.
+
+| Change | Rows | Peak, MiB of 1,280 |
+|---|---|---|
+| None | two fifths; all | 1,215; 1,622 |
+| `MIMALLOC_PURGE_DELAY=0` alone | two fifths; all | 944; 1,277, of which 1,015 were live |
+| Looking and collecting every 20 ms, and fewer merges and uploads while memory is short | half; all | 1,307; 1,289, of which 660 were live |
+| **That, no delay in the allocator while memory is short, and giving way fully by seven eighths of the limit** | half; all | 1,100; 1,159 and 1,156 |
+
+So both halves were needed. We had guessed that collecting more often would do what no delay does. It did not: by then the pages have been laid.
+
+**Cost.** Only a page server above three quarters of its limit pays. It then runs as few as two merges and two uploads, and takes a page fault for each large buffer. The whole load took 286 and 331 s with the fix, and 222 s without it in a run between those two. The machine's load was 130 to 150, so that is only a hint of the cost.
+One branch's bulk load alone reached 1,311 MiB at the default limit, where giving way begins at 1,536.
+
+**Tests.** `merges_hold_only_two_layers_for_as_long_as_memory_is_short`, and `while_memory_is_short_what_is_freed_is_given_back_at_once`. No test runs the whole load, which takes 13 GB.

@@ -17,5 +17,9 @@ if it opens a new connection while the host counts as down.
 that is really cut off by as much. A host that is silent altogether for 2.5 s still loses its sessions, since nobody can tell it from a dead one.
 The test is `a_host_that_only_fails_pings_for_a_few_seconds_keeps_its_sessions`.
 
-**What stays open.** No fix was built for the silent host. A longer limit is `--down-after`, and delays every failover by as much. To keep its sessions until a client
-wakes the branch elsewhere would leave those of a dead host hanging, since their end is what makes a pool reconnect.
+**Later still: the silent host.** Its sessions used to end after 2.5 s, since their end is what makes a pool reconnect. They now end once a controller names another compute
+for the branch, or after 10 s, when a writer gives up by itself. A login had also ended the lease on the only host, with no successor in sight. It now leaves that lease.
+
+The cost falls on a pool that has no timeout and opens no new connection: it hangs for 10 s on a frozen host, and not for 2.5. A killed host's sessions still end at once, and a gateway that is
+lost with its host never ended any. Having the gateway wake the branch by itself would keep the old time, but is just what ends a starved host's sessions.
+The tests are `a_silent_host_s_sessions_end_once_they_are_replaced_and_not_before` and `a_wake_ends_no_lease_while_anyone_reaches_the_host`.

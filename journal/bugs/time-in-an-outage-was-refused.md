@@ -19,3 +19,17 @@ If the third has only a copy, the commit waited for the later stamp. That dates 
 **Test.** `wal_that_waited_for_its_second_member_is_dated_by_that_one`.
 
 **Undone, with its tests.** A model's outside test of the fix got a wrong time after an acceptor's disk was replaced and an object of dates was lost.
+
+## One acceptor is enough
+
+An outside check of the promises had two times refused 9 s and 45 s after the one faulty acceptor had returned. The manual allowed that only while the acceptor was away, or after two were.
+But the second need only be over 10 ms slower than the third, which a busy machine brings about. The one that returns gets a copy, and so has no stamp.
+
+With one acceptor paused for 0.8 s during a commit, a time within that pause was asked for. Releases 0.3 and 0.4 did the same, and gave no wrong moment.
+
+| The third acceptor | The time, after its return |
+|---|---|
+| had stamped the commit, and was then down for a while | is answered again |
+| was down during the commit | stays refused, also after an upload |
+| had stamped it, and lost its disk | stays refused |
+| had stamped it, and was down while the dates were stored | stays refused |

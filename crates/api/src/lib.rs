@@ -4,6 +4,7 @@
 
 mod client;
 mod driver;
+mod markdown;
 mod types;
 
 pub use client::{Client, ClientOptions, Confirmation, Download};

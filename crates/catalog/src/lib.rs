@@ -8,16 +8,19 @@
 
 mod embedded;
 mod etcd;
+mod leisure;
 mod transaction;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::FutureExt;
 use silt_base::{Error, Result};
 use tokio::sync::mpsc;
 
-pub use etcd::{EtcdOptions, EtcdTls};
+pub use etcd::{EtcdOptions, EtcdTls, Space, Upkeep};
+pub use leisure::at_leisure;
 use transaction::Guessing;
 pub use transaction::{Transaction, batches};
 
@@ -113,6 +116,28 @@ impl Catalog {
         match &*self.0 {
             Backend::Embedded(store) => store.snapshot(pages).await,
             Backend::Etcd(store) => store.snapshot(pages).boxed().await,
+        }
+    }
+
+    /// While this runs, a member of etcd that becomes slow is asked last, and gives up its lead.
+    /// It returns at once if there is no choice of members.
+    pub async fn avoid_slow_members(&self) {
+        if let Backend::Etcd(store) = &*self.0 {
+            store.avoid_slow_members().boxed().await;
+        }
+    }
+
+    /// To be called now and then. It compacts an etcd that is filling, and says how full that was.
+    /// `quota_bytes` is for an etcd that does not tell its own. The embedded catalog has no quota.
+    pub async fn tend(
+        &self,
+        upkeep: &mut Upkeep,
+        quota_bytes: u64,
+        now: Instant,
+    ) -> Result<Option<Space>> {
+        match &*self.0 {
+            Backend::Embedded(_) => Ok(None),
+            Backend::Etcd(store) => store.tend(upkeep, quota_bytes, now).boxed().await.map(Some),
         }
     }
 

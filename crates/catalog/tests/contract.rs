@@ -277,3 +277,37 @@ fn the_embedded_catalog_is_opened_from_the_disk_and_not_from_the_kernels_cache()
     drop(Catalog::embedded(&path).unwrap());
     assert!(read_from_disk() != cached || cached == before, "it was read from the cache");
 }
+
+#[tokio::test]
+async fn an_etcd_that_is_filling_drops_its_old_revisions_and_no_row() {
+    let mut store = Store::etcd();
+    let (catalog, etcd) = (store.open().await, store.etcd.as_ref().unwrap());
+    let overwrite = async || {
+        for round in 0..20 {
+            let transaction = catalog.begin();
+            transaction.put("row".into(), vec![round; 100_000]);
+            assert!(transaction.commit().await.unwrap());
+        }
+    };
+    let (mut upkeep, began) = (silt_catalog::Upkeep::default(), std::time::Instant::now());
+    let mut has_first_revision_after = async |minutes, quota_bytes| {
+        overwrite().await;
+        // etcd counts a write only once it has moved that from its log to its file.
+        let is_counted = async || {
+            let space = catalog.tend(&mut Default::default(), quota_bytes, began).await;
+            space.unwrap().unwrap().used_bytes > 1_500_000
+        };
+        until("etcd counts the writes", is_counted).await;
+        let now = began + std::time::Duration::from_mins(minutes);
+        let space = catalog.tend(&mut upkeep, quota_bytes, now).await.unwrap().unwrap();
+        assert_eq!(space.quota_bytes, quota_bytes);
+        etcd.control(&["get", "test/row", "--keys-only", "--rev", "2"]).contains("test/row")
+    };
+    assert!(has_first_revision_after(0, 4 << 20).await);
+    assert!(has_first_revision_after(4, 4 << 20).await, "a snapshot may still read at it");
+    assert!(has_first_revision_after(6, 1 << 30).await, "there is room");
+    assert!(!has_first_revision_after(10, 4 << 20).await);
+    etcd.control(&["compact", "80"]);
+    assert!(!has_first_revision_after(20, 4 << 20).await, "another's compaction is no failure");
+    assert_eq!(catalog.get("row").await.unwrap().unwrap().value, [19; 100_000]);
+}

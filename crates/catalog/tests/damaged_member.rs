@@ -33,6 +33,10 @@ async fn until_all_serve(members: &[Etcd]) {
     }
 }
 
+fn leads(member: &Etcd) -> bool {
+    member.control(&["endpoint", "status"]).split(", ").nth(4) == Some("true")
+}
+
 async fn put(catalog: &Catalog, key: &str, value: &str) {
     let commit = async || {
         let transaction = catalog.begin();
@@ -289,4 +293,58 @@ async fn a_reads_last_attempt_outlasts_a_change_of_leader() {
         (!is_too_late).then_some(answer)
     };
     assert_eq!(eventually("an election ends in time", read_through_an_election).await, Ok(None));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_is_slow_but_never_silent_hands_over() {
+    let members = start().await;
+    let catalog = open(&members).await;
+    put(&catalog, "row", "before").await;
+    let leader = eventually("one leads", async || members.iter().position(leads)).await;
+    let (pid, (goes_on, pulses)) = (members[leader].pid(), std::sync::mpsc::channel::<()>());
+    let stutter = std::thread::spawn(move || {
+        while pulses.try_recv() == Err(std::sync::mpsc::TryRecvError::Empty) {
+            send_signal(pid, Signal::STOP);
+            std::thread::sleep(Duration::from_millis(150));
+            send_signal(pid, Signal::CONT);
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    });
+    let watcher = catalog.clone();
+    let watch = tokio::spawn(async move { watcher.avoid_slow_members().await });
+    let another_leads = async || {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        members.iter().enumerate().any(|(place, it)| place != leader && leads(it))
+    };
+    until("another leads", another_leads).await;
+    watch.abort();
+    drop(goes_on);
+    stutter.join().unwrap();
+    assert_eq!(value(&catalog, "row").await.as_deref(), Some("before"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_waits_while_the_leader_hands_over() {
+    let members = start().await;
+    let leader = eventually("one leads", async || members.iter().position(leads)).await;
+    let successor = &members[(leader + 1) % members.len()];
+    let connect = async |it: &Etcd| etcd_client::Client::connect([it.url()], None).await.unwrap();
+    let id = connect(successor).await.status().await.unwrap().header().unwrap().member_id();
+    let (catalog, mut client) =
+        (open(&members[leader..=leader]).await, connect(&members[leader]).await);
+
+    // The leader takes no commit until it gives up on the successor, a second later.
+    send_signal(successor.pid(), Signal::STOP);
+    tokio::spawn(async move { client.move_leader(id).await });
+    for number in 0..20 {
+        let commit = async || {
+            let transaction = catalog.begin();
+            transaction.put(format!("row/{number}"), "value".into());
+            // On a busy machine that second can outlast the commit's patience, which shows nothing.
+            Some(transaction.commit().await)
+                .filter(|it| !it.as_ref().is_err_and(|it| it.to_string().ends_with("no answer")))
+        };
+        assert_eq!(eventually("etcd answers", commit).await, Ok(true));
+    }
+    assert_eq!(catalog.range("row/", "", 99).await.unwrap().len(), 20);
 }

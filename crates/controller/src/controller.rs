@@ -5,13 +5,14 @@ use std::sync::Arc;
 use silt_log_client::Acceptors;
 use silt_objects::{Objects, StagingFiles};
 use silt_page_client::Servers;
-use silt_wire::Node;
+use silt_wire::{Meter, Node};
 
 use crate::Options;
 use crate::admission::Admission;
 use crate::audit_log::AuditLog;
 use crate::background::{
-    Cleaner, GcSchedule, Healer, Inspector, Reclaimer, Rescuer, StorageLimits, Uploader, Worker,
+    Cleaner, GcSchedule, Healer, Inspector, Reclaimer, Rescuer, SplitSchedule, Splitter,
+    StorageLimits, Uploader, Worker,
 };
 use crate::bootstrap::Bootstrap;
 use crate::branches::{Announcements, Branches, Logins, Waker};
@@ -19,6 +20,7 @@ use crate::cluster::{Clocks, Marks, Memberships, Nodes, Shards};
 use crate::computes::Computes;
 use crate::history::History;
 use crate::migrations::VersionKeeper;
+use crate::reports::Reports;
 use crate::rollback::{AcceptorNames, CatalogRollbackGuard, DeletionGate, WalSearch, Witnesses};
 use crate::rows::Rows;
 use crate::server_logs::ServerLogs;
@@ -26,6 +28,7 @@ use crate::snapshots::SnapshotTaker;
 use crate::tenants::{EmptyImages, Tenants};
 use crate::tokens::Tokens;
 use crate::transfers::{Leases, Transfers};
+use crate::usage::Usage;
 
 /// All that requests and background work need. Nothing in it has to survive a restart.
 pub struct Controller {
@@ -35,6 +38,8 @@ pub struct Controller {
     pub tokens: Tokens,
     pub audit_log: AuditLog,
     pub server_logs: ServerLogs,
+    pub reports: Reports,
+    pub usage: Usage,
     pub marks: Marks,
     pub version: Arc<VersionKeeper>,
     pub nodes: Arc<Nodes>,
@@ -50,6 +55,7 @@ pub struct Controller {
     pub bootstrap: Arc<Bootstrap>,
     pub deletions: DeletionGate,
     pub uploader: Arc<Uploader>,
+    pub splitter: Arc<Splitter>,
     pub rescuer: Rescuer,
     pub open_requests: crate::http::OpenRequests,
     pub cleaner: Cleaner,
@@ -73,6 +79,7 @@ struct Shared {
     branches: Arc<Branches>,
     tenants: Arc<Tenants>,
     leases: Leases,
+    meter: Arc<Meter>,
 }
 
 /// A struct literal, in which the fields before the semicolon are clones of those of `$shared`.
@@ -116,8 +123,11 @@ impl Controller {
             options.default_postgres,
         ));
         let logins = Arc::new(shared.logins(&node, options));
-        let uploader = Arc::new(shared.uploader());
         let version = Arc::new(VersionKeeper::new(shared.rows.clone(), shared.objects.clone()));
+        let schedule = SplitSchedule { version: version.clone(), shard_size: options.shard_size };
+        let uploader = Arc::new(shared.uploader(schedule.clone()));
+        let splitter = Arc::new(shared.splitter(uploader.clone(), schedule));
+        let waker = shared.waker(&node, logins.clone(), version.clone());
         Self {
             admission: Admission::new(options.requests_max),
             tokens: Tokens {
@@ -128,16 +138,19 @@ impl Controller {
             audit_log: from_shared!(shared, AuditLog { rows, objects }),
             server_logs: from_shared!(shared, ServerLogs { rows, objects, computes }),
             version: version.clone(),
+            usage: shared.usage(&node, version.clone()),
             marks: Marks::new(shared.rows.clone()),
             empty_images: from_shared!(shared, EmptyImages { rows, objects; default_postgres: options.default_postgres, turn: Arc::default() }),
-            transfers: shared.transfers(options, version.clone()),
-            waker: shared.waker(&node, logins.clone(), version),
+            transfers: shared.transfers(options, version),
+            reports: from_shared!(shared, Reports { rows, objects, history, computes; waker: waker.clone() }),
+            waker,
             uploader: uploader.clone(),
             rescuer: from_shared!(shared, Rescuer { rows, nodes, memberships, shards, history, computes, branches, objects; uploader }),
             cleaner: shared.cleaner(),
-            inspector: from_shared!(shared, Inspector { rows, shards, history, objects }),
+            inspector: shared.inspector(),
             healer: from_shared!(shared, Healer { rows, nodes, shards, memberships, computes }),
-            worker: Arc::new(shared.worker(bootstrap.clone(), staging_files)),
+            worker: Arc::new(shared.worker(bootstrap.clone(), staging_files, splitter.clone())),
+            splitter,
             snapshot_taker: shared.snapshot_taker(bootstrap.clone(), options),
             rows: shared.rows,
             deletions: shared.deletions,
@@ -211,6 +224,7 @@ impl Shared {
             tenants: Arc::new(Tenants::new(rows.clone(), shards.clone(), branches.clone())),
             leases: Leases { rows: rows.clone(), deletions: deletions.clone() },
             deletions,
+            meter: Arc::default(),
             gc_schedule: GcSchedule { period_min: options.cleanup_period },
             rows,
             objects,
@@ -232,7 +246,7 @@ impl Shared {
         let secrets = node.secrets().clone();
         let announcements = Arc::new(Announcements::new(self.history.search.clone()));
         from_shared!(self, Waker {
-            nodes, memberships, shards, computes, branches, history;
+            nodes, memberships, shards, computes, branches, history, meter;
             rows: self.rows.speculative(), logins, secrets, announcements, version
         })
     }
@@ -242,19 +256,39 @@ impl Shared {
         from_shared!(self, Transfers { rows, objects, leases, history, branches, tenants; version, places, directories_max })
     }
 
-    fn uploader(&self) -> Uploader {
+    fn uploader(&self, split_schedule: SplitSchedule) -> Uploader {
         let places = Default::default();
-        from_shared!(self, Uploader { rows, shards, history, objects, gc_schedule; places })
+        from_shared!(self, Uploader { rows, shards, history, computes, objects, gc_schedule; split_schedule, places })
+    }
+
+    fn usage(&self, node: &Node, version: Arc<VersionKeeper>) -> Usage {
+        let (inspector, dialer) = (self.inspector(), node.dialer().clone());
+        from_shared!(self, Usage { rows, objects, deletions, nodes, meter; version, inspector, dialer })
+    }
+
+    fn inspector(&self) -> Inspector {
+        from_shared!(self, Inspector { rows, shards, history, objects })
+    }
+
+    fn splitter(&self, uploader: Arc<Uploader>, schedule: SplitSchedule) -> Splitter {
+        let (cleaner, inspector) = (self.cleaner(), self.inspector());
+        from_shared!(self, Splitter { rows, nodes, shards, history; uploader, cleaner, inspector, schedule })
     }
 
     fn cleaner(&self) -> Cleaner {
         from_shared!(self, Cleaner { rows, shards, history, computes, deletions, gc_schedule })
     }
 
-    fn worker(&self, bootstrap: Arc<Bootstrap>, staging_files: StagingFiles) -> Worker {
+    fn worker(
+        &self,
+        bootstrap: Arc<Bootstrap>,
+        staging_files: StagingFiles,
+        splitter: Arc<Splitter>,
+    ) -> Worker {
         from_shared!(self, Worker {
-            rows, nodes, tenants, branches, memberships, leases;
+            rows, nodes, tenants, branches, memberships, leases, meter;
             bootstrap,
+            splitter,
             cleaner: self.cleaner(),
             reclaimer: self.reclaimer(staging_files),
             storage_limits: from_shared!(self, StorageLimits { rows, history, computes, objects, gc_schedule }),

@@ -10,7 +10,9 @@
 //! | `admission` | how many requests may run at once |
 //! | `tenants`, `branches`, `tokens` | what users create, wake and delete |
 //! | `audit_log` | who changed what, and when |
+//! | `reports` | what was done to a fork |
 //! | `server_logs` | the logs of a branch's Postgres |
+//! | `usage` | what tenants have used, by the hour |
 //! | `transfers` | imports and exports |
 //! | `computes` | stopping computes, and ending their leases |
 //! | `history` | lineages, heads, positions, pins |
@@ -40,6 +42,7 @@ mod legacy;
 mod metrics;
 mod migrations;
 mod options;
+mod reports;
 mod rollback;
 mod rows;
 mod server_logs;
@@ -50,11 +53,14 @@ mod tenants;
 mod tests;
 mod tokens;
 mod transfers;
+mod usage;
 
 use std::sync::Arc;
 
 use controller::Controller;
 use futures::future::LocalBoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 pub use options::{CatalogOptions, Options};
 use rows::{Edition, Key};
 use silt_base::Result;
@@ -68,7 +74,7 @@ pub fn run(node: Node, options: Options) -> LocalBoxFuture<'static, Result<()>> 
 
 async fn run_role(node: Node, options: Options) -> Result<()> {
     let catalog = options.catalog.open(node.dir(), node.options().advertise.as_deref()).await?;
-    let rows = rows::Rows::new(catalog);
+    let rows = rows::Rows::new(catalog.clone());
     let objects = silt_objects::open_for_cluster(node.object_store()?, node.cluster_id())?;
     let staging_files = silt_objects::StagingFiles::of(node.object_store()?);
     let controller =
@@ -89,26 +95,34 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
         let figures = metrics::METRICS.keep_publishing(&node);
         let read_a_row = || async { controller.rows.get(&Key::<Edition>::all()).await.map(drop) };
         let probe = node.health().watch(Check::Catalog, read_a_row);
-        tokio::join!(
-            probe,
-            node.health().watch(Check::ObjectWrites, || silt_objects::check_writes(&objects)),
-            nodes.keep_time(&node),
-            nodes.keep_in_sync(),
-            controller.history.search.acceptor_names.keep_current(nodes),
-            controller.history.search.keep_collecting_records(),
-            controller.history.search.keep_checking_unwritten(),
-            controller.rows.keep_counting_time(node.health()),
-            controller.history.clocks.keep_comparing(),
-            controller.version.run(),
-            migrations::in_background(&controller),
-            controller.snapshot_taker.run(&node),
-            controller.deletions.keep_publishing(&node),
-            healer.run(),
-            healer.keep_zones_apart(),
-            controller.rescuer.keep_counting(),
-            worker.run(),
-            figures
-        );
+        // `join!` would poll them all whenever one is woken.
+        let loops = FuturesUnordered::from_iter([
+            probe.boxed_local(),
+            node.health()
+                .watch(Check::ObjectWrites, || silt_objects::check_writes(&objects))
+                .boxed_local(),
+            nodes.keep_time(&node).boxed_local(),
+            nodes.keep_in_sync().boxed_local(),
+            controller.history.search.acceptor_names.keep_current(nodes).boxed_local(),
+            controller.history.search.keep_collecting_records().boxed_local(),
+            controller.history.search.keep_checking_unwritten().boxed_local(),
+            controller.rows.keep_counting_time(node.health()).boxed_local(),
+            controller.history.clocks.keep_comparing().boxed_local(),
+            controller.version.run().boxed_local(),
+            migrations::in_background(&controller).boxed_local(),
+            controller.snapshot_taker.run(&node).boxed_local(),
+            controller.deletions.keep_publishing(&node).boxed_local(),
+            catalog.avoid_slow_members().boxed_local(),
+            background::keep_catalog_from_filling(catalog.clone(), options.etcd_quota)
+                .boxed_local(),
+            healer.run().boxed_local(),
+            healer.keep_zones_apart().boxed_local(),
+            controller.rescuer.keep_counting().boxed_local(),
+            worker.run().boxed_local(),
+            controller.usage.run().boxed_local(),
+            figures.boxed_local(),
+        ]);
+        loops.count().await;
     };
     let service = controller.clone();
     let calls =
@@ -126,5 +140,7 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
         error = controller.bootstrap.uphold(checked) => Err(error),
         () = silt_wire::http::serve(node.clone(), listener, tls, http::router(controller.clone())) => Ok(()),
         () = background => Ok(()),
-    }
+    }?;
+    controller.usage.save_last().await;
+    Ok(())
 }

@@ -7,6 +7,8 @@ use silt_wire::Node;
 use silt_wire::protocol::control::Heartbeat;
 
 pub struct Metrics {
+    pub catalog_bytes: Gauge,
+    pub catalog_quota_bytes: Gauge,
     pub catalog_reads: Counter,
     pub catalog_conflicts: Counter,
     pub catalog_raises: Counter,
@@ -59,6 +61,8 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
     let gauge = |short, help| register(&name(short), help, Gauge::default());
     let seconds = |short, help| register(&name(short), help, latency_histogram());
     Metrics {
+        catalog_bytes: gauge("catalog_bytes", "Space in use on the fullest member of etcd"),
+        catalog_quota_bytes: gauge("catalog_quota_bytes", "The space that this member may use"),
         catalog_reads: counter("catalog_reads", "Gets and ranges asked of the catalog"),
         catalog_conflicts: counter("catalog_conflicts", "Transactions that had to run again"),
         catalog_raises: counter("catalog_raises", "Editions of the catalog that it has committed"),

@@ -4,6 +4,7 @@
 //! does.
 
 mod pieces;
+mod stash;
 
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use silt_base::{ClusterVersion, Error, ErrorKind, ImageId, Key, Lsn, Result, Sha
 use silt_objects::Objects;
 
 pub use self::pieces::{ImagePiece, join_pieces, stored_pieces};
+pub use self::stash::StashReader;
 use crate::Tuning;
 use crate::format::{LayerRecord, Manifest, NewLayer, RunRecord, RunWriter};
 use crate::storage::{Home, Layer, ManifestName, delete_all};
@@ -61,6 +63,8 @@ pub struct ImageWriter {
     /// Waiting for their upload.
     full: Vec<NewLayer>,
     layers: Vec<LayerRecord>,
+    /// Layers of the stash. Others may list them too, so this writer never deletes them.
+    taken: Vec<LayerRecord>,
     last_key: Option<Key>,
     /// Set while a layer is between `full` and `layers`, and for good if its upload fails.
     is_torn: bool,
@@ -85,6 +89,7 @@ impl ImageWriter {
             run,
             full: Vec::new(),
             layers: Vec::new(),
+            taken: Vec::new(),
             last_key: None,
             is_torn: false,
         }
@@ -98,17 +103,22 @@ impl ImageWriter {
 
     /// The part of [`Self::put`] that takes processor time.
     pub fn add(&mut self, key: Key, value: &[u8]) -> Result<()> {
-        self.check_whole()?;
-        if let Some(last) = self.last_key.filter(|last| *last >= key) {
-            return Err(Error::invalid(format_args!("an image got key {key} after {last}")));
-        }
-        self.last_key = Some(key);
+        self.advance_to(key)?;
         let (position, kind) = (NOMINAL_POSITION, Kind::Image);
         let entry = Entry { key, position, kind, bytes: value, follows: None, depth: Some(0) };
         while let Some(layer) = self.run.cut_before(&entry) {
             self.full.push(layer);
         }
         self.run.push(&entry);
+        Ok(())
+    }
+
+    fn advance_to(&mut self, key: Key) -> Result<()> {
+        self.check_whole()?;
+        if let Some(last) = self.last_key.filter(|last| *last >= key) {
+            return Err(Error::invalid(format_args!("an image got key {key} after {last}")));
+        }
+        self.last_key = Some(key);
         Ok(())
     }
 
@@ -125,6 +135,7 @@ impl ImageWriter {
 
     /// Makes the image exist. Fails with [`ErrorKind::Conflict`] if another writer was first.
     pub async fn finish(self, position: Lsn) -> Result<()> {
+        assert!(self.taken.is_empty(), "only a piece takes from the stash");
         let (objects, id) = (self.objects.clone(), self.id);
         let layers = self.upload_rest().await?;
         let outcome = publish(&objects, id, layers.clone(), position).await;

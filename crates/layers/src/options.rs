@@ -69,6 +69,8 @@ pub struct Tuning {
     pub merge_width: usize,
     /// Cleanups and merges publish their work after this many layers' worth, or at most twice that.
     pub section_layers: usize,
+    /// A run with this many layers is listed once, in a part, and not in every manifest.
+    pub part_layers: usize,
 }
 
 impl Tuning {
@@ -88,6 +90,7 @@ impl Default for Tuning {
             chunk_bytes: 128 * KIB,
             merge_width: 6,
             section_layers: 128,
+            part_layers: 256,
         }
     }
 }

@@ -211,8 +211,11 @@ impl Store {
         self.0.cache.shed();
     }
 
-    /// Holds the memory cache and the memtables to `percent` of their sizes. It may block for a while.
+    /// Holds the memory cache, the memtables, and the merges and uploads under way to `percent` of
+    /// their sizes. It may block for a while.
     pub fn limit_memory(&self, percent: u64) {
+        self.0.merge_turns.allow_percent(percent);
+        self.0.upload_turns.allow_percent(percent);
         self.0.unflushed.allow_percent(percent.max(UNFLUSHED_PERCENT_MIN));
         self.0.cache.limit_memory(percent);
     }

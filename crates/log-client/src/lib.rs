@@ -11,13 +11,14 @@ pub mod members_object;
 mod reader;
 mod runs;
 pub mod scrub;
+mod sources;
 mod writer;
 
 use std::sync::LazyLock;
 use std::time::Duration;
 
 pub use census::Census;
-pub use dates::{Dates, Witnesses};
+pub use dates::{Dates, Witnesses, count_date_objects};
 pub use head::Head;
 pub use log::{Acceptors, Log};
 pub use reader::Reader;

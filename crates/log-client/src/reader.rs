@@ -13,6 +13,7 @@ use silt_wire::protocol::log::Excerpt;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::sources::Favourite;
 use crate::{Log, archive};
 
 /// How long acceptors hold a read for which there is no log yet.
@@ -27,14 +28,14 @@ const GIANT_HEDGE: Duration = Duration::from_secs(1);
 
 pub struct Reader {
     log: Log,
-    objects: Objects,
+    /// `None` on a node that has no object storage, and so cannot read the archive.
+    objects: Option<Objects>,
     position: Lsn,
     known_commit: Lsn,
     bytes_max: usize,
     /// The length of the log at `position`, if that was too long for the last read.
     withheld: usize,
-    /// The acceptor that delivered last.
-    favourite: Option<NodeName>,
+    favourite: Favourite,
     /// What the archive held when it was last listed.
     archived: Vec<(Range<Lsn>, object_store::path::Path)>,
     /// The search for the head that [`Self::have_commit_proven`] last began.
@@ -71,7 +72,7 @@ impl Found {
 }
 
 impl Reader {
-    pub(crate) fn new(log: Log, position: Lsn, objects: Objects) -> Self {
+    pub(crate) fn new(log: Log, position: Lsn, objects: Option<Objects>) -> Self {
         Self {
             log,
             objects,
@@ -79,7 +80,7 @@ impl Reader {
             known_commit: Lsn::ZERO,
             bytes_max: usize::MAX,
             withheld: 0,
-            favourite: None,
+            favourite: Favourite::default(),
             archived: Vec::new(),
             proof: None,
         }
@@ -143,13 +144,15 @@ impl Reader {
     }
 
     async fn read_archive(&mut self) -> Result<Option<Bytes>> {
-        self.archived = archive::list(&self.objects, self.log.tenant, self.log.timeline).await?;
+        let Some(objects) = &self.objects else { return Ok(None) };
+        self.archived = archive::list(objects, self.log.tenant, self.log.timeline).await?;
         self.read_listed().await
     }
 
     /// Tries each listed object that holds the position. Overlapping ones cover for a bad one.
     async fn read_listed(&mut self) -> Result<Option<Bytes>> {
         let (Log { timeline, .. }, position) = (&self.log, self.position);
+        let Some(objects) = &self.objects else { return Ok(None) };
         let mut failure = None;
         for (range, path) in
             self.archived.iter().rev().filter(|(range, _)| range.contains(&position))
@@ -159,7 +162,7 @@ impl Reader {
                 self.withheld = length;
                 return Ok(Some(Bytes::new()));
             }
-            match archive::get(&self.objects, *timeline, range, path).await {
+            match archive::get(objects, *timeline, range, path).await {
                 Ok(log) => return Ok(Some(log.slice(position.since(range.start) as usize..))),
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => failure = Some(error),
@@ -222,10 +225,7 @@ impl Reader {
         let mut nodes: Vec<NodeName> = members.map(|member| member.node).collect();
         nodes.sort_unstable();
         nodes.dedup();
-        // Timelines start with different acceptors, which spreads the reading.
-        let spread = self.log.timeline.0 % nodes.len().max(1) as u128;
-        nodes.rotate_left(spread as usize);
-        nodes.sort_by_key(|&node| Some(node) == self.favourite);
+        self.favourite.sort(&mut nodes, self.log.timeline, self.log.dialer.directory());
         nodes
     }
 
@@ -252,10 +252,11 @@ impl Reader {
         self.known_commit = self.known_commit.max(excerpt.commit);
         self.log.learn(&excerpt.membership);
         Ok(if !excerpt.bytes.is_empty() {
-            self.favourite = Some(node);
+            self.favourite.note_delivery(node);
             Found::Log(excerpt.bytes)
         } else if excerpt.withheld > 0 {
-            (self.favourite, self.withheld) = (Some(node), excerpt.withheld);
+            self.favourite.note_delivery(node);
+            self.withheld = excerpt.withheld;
             Found::Withheld
         } else if excerpt.trimmed > self.position {
             Found::Trimmed(excerpt.trimmed)

@@ -15,6 +15,7 @@ mod generated;
 mod late_indexes;
 mod load;
 mod masking;
+mod passwords;
 mod plan;
 mod reader;
 mod rehearsal;
@@ -26,6 +27,7 @@ mod step;
 
 pub use connection::Server;
 pub use masking::{Masking, MaskingKey, Rules, draft};
+pub use passwords::RolePasswords;
 pub use plan::{Omission, Plan};
 pub use rehearsal::Target;
 pub use relay::dump_without_locks;

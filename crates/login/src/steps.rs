@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use silt_base::{Error, Result};
-use silt_wire::security::Identity;
+use silt_wire::security::{Identity, Salting};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -29,7 +29,7 @@ pub async fn secure(
     mut socket: TcpStream,
     tls: Tls,
 ) -> Result<(Client, Result<Opening>)> {
-    silt_wire::transport::keep_alive(&socket)?;
+    silt_wire::transport::keep_client_alive(&socket)?;
     // With `sslnegotiation=direct`, a client of Postgres 17 does not ask first.
     if let Some(identity) = identity
         && begins_with_handshake(&socket).await?
@@ -62,12 +62,12 @@ pub async fn secure(
     Ok((client, opening))
 }
 
-/// Runs SCRAM up to the client's proof, which [`scram::Exchange::finish`] then checks.
+/// Runs SCRAM up to the client's proof.
 pub async fn challenge(
-    salt: &scram::Salt,
+    salting: &Salting,
     binding: Option<&[u8]>,
     client: &mut ClientStream,
-) -> Result<(scram::Exchange, String)> {
+) -> Result<scram::Proof> {
     let offer = format!("{}\0\0", scram::mechanisms(binding).join("\0"));
     let choice = ask(client, Message::sasl(SaslStep::Offer, &offer)).await?;
     // The mechanism's name ends in a zero, and a length precedes the client's first message.
@@ -77,11 +77,11 @@ pub async fn challenge(
         str::from_utf8(mechanism).ok().zip(str::from_utf8(first).ok())
     };
     let (mechanism, first) = parse().ok_or_else(malformed)?;
-    let exchange = scram::Exchange::begin(mechanism, first, binding, salt, &scram::new_nonce())?;
+    let exchange = scram::Exchange::begin(mechanism, first, binding, salting, &scram::new_nonce())?;
     let proof = ask(client, Message::sasl(SaslStep::Challenge, exchange.challenge())).await?;
     let proof = String::from_utf8_lossy(&proof.body).into_owned();
     exchange.check_binding(&proof)?;
-    Ok((exchange, proof))
+    Ok(exchange.finish(&proof))
 }
 
 async fn ask(client: &mut ClientStream, question: Message) -> Result<Message> {

@@ -145,7 +145,10 @@ impl ObjectStore for Bucket {
                     }
                     other => other.map(|_| true),
                 },
-                Err(_) => return put.inspect_err(crate::refused_writes::note),
+                Err(error) => {
+                    crate::refused_writes::note(error, bytes.content_length());
+                    return put;
+                }
             };
             match is_borne_out {
                 Ok(true) => return put,

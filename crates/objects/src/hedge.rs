@@ -46,6 +46,10 @@ impl Hedge {
         let delay = DELAY_MIN.max(SLOW_FACTOR * Duration::from_micros(mean));
         let second = async {
             sleep(delay).await;
+            // The first is then waiting for its turn, and a second would only lengthen that queue.
+            while crate::is_slowed() {
+                sleep(delay).await;
+            }
             let _place = self.places.acquire().await;
             second.await
         };

@@ -1,5 +1,5 @@
 //! The HTTP client for S3. It counts each request among the [`waits`] of the operation that makes
-//! it, and takes nothing but a listing for the answer to one.
+//! it, keeps to the process's [pace](crate::pace), and takes nothing but a listing for the answer to one.
 
 use object_store::ClientOptions;
 use object_store::client::{
@@ -9,6 +9,11 @@ use object_store::client::{
 use quick_xml::Reader;
 use quick_xml::events::Event;
 use silt_base::waits::{self, On};
+
+use crate::pace::PACE;
+
+/// Amazon's SlowDown, and what other stores send in its place.
+const SLOW_DOWN: [u16; 2] = [503, 429];
 
 pub(crate) fn connector() -> impl HttpConnector {
     Connector(crate::timeouts::Connector(ReqwestConnector::default()))
@@ -32,7 +37,13 @@ impl HttpService for Client {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let mut parameters = request.uri().query().unwrap_or_default().split('&');
         let wants_listing = parameters.any(|it| it == "list-type=2");
+        let Some(sent_at) = PACE.admit().await else {
+            let cause =
+                std::io::Error::other("it asks for fewer requests, and too many are waiting");
+            return Err(HttpError::new(HttpErrorKind::Unknown, cause));
+        };
         let response = waits::on(On::Objects, self.0.execute(request)).await?;
+        PACE.note(sent_at, SLOW_DOWN.contains(&response.status().as_u16()));
         if !wants_listing || !response.status().is_success() {
             return Ok(response);
         }

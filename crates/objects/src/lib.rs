@@ -18,7 +18,7 @@
 //! | `cluster-versions/<version>` | nothing: an upgrade to that version was finished | controllers |
 //! | `conditional-put-probe` | nothing: creating it again must fail | controllers |
 //! | `listing-order-probes/` | nothing: they show whether S3 lists by name | a node that misses them |
-//! | `write-probe` | nothing: it shows that puts work again | a node whose put has failed |
+//! | `write-probe` | zeros: they show that puts work again | a node whose put has failed |
 //! | `first-members/<tenant>/<timeline>` | the acceptors of a timeline's first writer | controllers |
 //! | `later-members/<tenant>/<timeline>/<generation>` | how a change of its acceptors ended | controllers |
 //! | `later-members/<tenant>/[<timeline>/]deleted` | nothing: that tenant or branch is deleted | controllers |
@@ -27,8 +27,10 @@
 //! | `images/<image>/` | a snapshot that tenants fork from | controllers; page servers free an import's |
 //! | `read-profiles/` | which pages computes have read | page servers |
 //! | `audit/`, `server-logs/` | the audit log, and Postgres's logs | controllers |
+//! | `usage/batches/`, `usage/tenants/<tenant>/` | what tenants have used, by the hour | controllers |
 //! | `tenants/<tenant>/<timeline>/<shard>/` | layers and manifests | the shard's owner |
 //! | `tenants/<tenant>/<timeline>/log/` | log that page servers have not uploaded yet | acceptors |
+//! | `tenants/<tenant>/<timeline>/dates/`, `dates-index` | when its WAL was saved | acceptors, controllers |
 
 pub mod addresses;
 mod bucket;
@@ -40,6 +42,7 @@ mod http;
 mod identity;
 mod listing_order;
 pub mod newest_first;
+mod pace;
 mod refused_writes;
 pub mod seal;
 mod staging_files;
@@ -63,6 +66,7 @@ use self::directory::{Directory, SyncFolder};
 pub use self::hedge::Hedge;
 use self::identity::Guard;
 pub use self::identity::{check_identity, claim};
+pub use self::pace::is_slowed;
 pub use self::refused_writes::check_writes;
 pub use self::staging_files::StagingFiles;
 
@@ -199,9 +203,26 @@ pub fn timeline_prefix(tenant: TenantId, timeline: TimelineId) -> Path {
     Path::from(format!("tenants/{tenant}/{timeline}"))
 }
 
+pub const SHARD_COUNTS: &str = "shard-counts";
+
+/// Has an empty object for each number of shards that the tenant was split into.
+pub fn shard_counts_prefix(tenant: TenantId) -> Path {
+    Path::from(format!("{SHARD_COUNTS}/{tenant}"))
+}
+
 /// Has a folder of Postgres logs for each timeline.
 pub fn server_logs_prefix(tenant: TenantId) -> Path {
     Path::from(format!("server-logs/{tenant}"))
+}
+
+/// Has an object for each day on which the tenant used anything.
+pub fn usage_prefix(tenant: TenantId) -> Path {
+    Path::from(format!("usage/tenants/{tenant}"))
+}
+
+/// Has nodes' readings of usage, until they are under [`usage_prefix`].
+pub fn usage_batches_prefix() -> Path {
+    Path::from("usage/batches")
 }
 
 pub const READ_PROFILES: &str = "read-profiles";

@@ -10,6 +10,7 @@ use std::fs::{self, DirBuilder};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
@@ -40,6 +41,8 @@ pub struct PageCaches {
     bytes_max: u64,
     budget: Arc<Budget>,
     pub(crate) turns: Turns,
+    /// As last counted, less those that fills have claimed since.
+    idle_pages: AtomicU64,
     /// The catalog pages that all tenants' computes have read. They are much the same for each.
     pub(crate) catalog_profiles: Mutex<HashMap<PostgresVersion, ReadProfile>>,
     /// Held while pages are chosen and evicted, and taken before any other lock.
@@ -98,10 +101,18 @@ impl PageCaches {
                 None => drop(fs::remove_file(path)),
             }
         }
-        let (records, (turns, catalog_profiles, evicting)) =
+        let (records, (turns, idle_pages, catalog_profiles, evicting)) =
             (Mutex::new(records), Default::default());
-        let caches =
-            Self { directory, bytes_max, budget, turns, catalog_profiles, evicting, records };
+        let caches = Self {
+            directory,
+            bytes_max,
+            budget,
+            turns,
+            idle_pages,
+            catalog_profiles,
+            evicting,
+            records,
+        };
         caches.set_limit();
         Ok(Arc::new(caches))
     }
@@ -114,6 +125,7 @@ impl PageCaches {
                 caches.trim();
                 if round % SAVE_EVERY_ROUNDS == 0 {
                     caches.save_all();
+                    caches.count_idle_pages(SystemTime::now());
                 }
             })
             .await;
@@ -149,6 +161,18 @@ impl PageCaches {
     /// Whether so many more pages would evict none.
     pub fn has_room_for(&self, pages: u64) -> bool {
         self.budget.used().has_room_for(pages, self.pages_max())
+    }
+
+    /// Whether so many more filled pages would evict none, or only as many as are idle. So the
+    /// tables of timelines that do not fit together cannot evict each other at every fork.
+    pub(crate) fn claim_spare_room(&self, pages: u64) -> bool {
+        self.has_room_for(pages)
+            || self.idle_pages.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(pages)).is_ok()
+    }
+
+    pub(crate) fn count_idle_pages(&self, now: SystemTime) {
+        let idle = self.all().iter().map(|it| usage::idle_pages(&it.groups(), now)).sum();
+        self.idle_pages.store(idle, Relaxed);
     }
 
     /// Evicts pages if `wanted` more would not fit, which upkeep prevents unless they come fast.

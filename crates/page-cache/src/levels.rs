@@ -94,6 +94,17 @@ impl Levels {
         self.until_miss(keys, |level, keys| level.filled.cache.count(keys, level.lsn))
     }
 
+    /// Leaves in `keys` those that are not cached. It does not wait for the disk.
+    pub fn retain_lacking(&self, keys: &mut Vec<Key>) {
+        keys.drain(..self.count(keys));
+        keys.retain(|key| self.count(&[*key]) == 0);
+    }
+
+    /// Whether the page is cached as it was at any LSN.
+    pub fn has_any(&self, key: Key) -> bool {
+        self.levels[self.level_of(key)].filled.cache.versions().has_any(key)
+    }
+
     /// The pages of `keys`, up to the first that is not cached. It may wait for the disk.
     pub fn read(&self, keys: &[Key], access: Access) -> Vec<Bytes> {
         let mut pages = Vec::new();

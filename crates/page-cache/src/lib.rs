@@ -11,6 +11,7 @@
 //! | `view` | what one compute gets of the caches |
 //! | `fill` | fetches pages for a compute in the background |
 //! | `plan` | which relations are worth fetching whole, without I/O |
+//! | `scattered` | what to fetch of tables in which each compute reads other pages, without I/O |
 //! | `recorder` | adds a compute's reads to the profiles, and loads and stores its timeline's |
 //! | `levels` | the caches that one compute reads, and which of them answers for a key |
 //! | `caches` | opens and closes caches and evicts their pages, to keep within the host's limits |
@@ -34,6 +35,7 @@ mod page;
 mod plan;
 mod profile;
 mod recorder;
+mod scattered;
 mod sizes;
 #[cfg(test)]
 mod tests;

@@ -1,13 +1,17 @@
 //! How much fills may fetch, and how fast.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use silt_base::{Key, Result};
-use tokio::sync::{Mutex as AsyncMutex, OnceCell, Semaphore};
+use silt_base::{Error, Key, Result};
+use tokio::sync::{
+    Mutex as AsyncMutex, OnceCell, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore,
+};
+use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use crate::joins::Joins;
@@ -32,6 +36,8 @@ pub struct FilledCache {
     pub small_relations: AsyncMutex<()>,
     /// Held to fill large indexes. It has the key at which the next fill goes on.
     pub large_indexes: AsyncMutex<Key>,
+    /// Held to fetch scattered pages that the cache has never had.
+    pub whole_tables: AsyncMutex<()>,
     /// The sizes of a timeline that has too many for each compute to list.
     pub many_sizes: OnceCell<Vec<(Key, Bytes)>>,
     pub profile: Mutex<ReadProfile>,
@@ -47,10 +53,16 @@ pub struct Credit(AtomicI64);
 
 /// Bounds the fills of all of a host's caches together.
 pub struct Turns {
-    batches: Semaphore,
+    batches: Arc<Semaphore>,
     /// Held by the one batch that is not urgent, and is on its way beside misses.
-    beside_misses: AsyncMutex<()>,
+    beside_misses: Arc<AsyncMutex<()>>,
     missed_at: Mutex<Option<Instant>>,
+}
+
+/// The right to have a batch on its way, until it is stored.
+pub struct Turn {
+    _beside_misses: Option<OwnedMutexGuard<()>>,
+    _batch: OwnedSemaphorePermit,
 }
 
 impl FilledCache {
@@ -65,6 +77,7 @@ impl FilledCache {
             is_wanted,
             small_relations,
             large_indexes,
+            whole_tables: AsyncMutex::default(),
             many_sizes,
             profile,
             profile_loaded,
@@ -103,7 +116,7 @@ impl Credit {
 impl Default for Turns {
     fn default() -> Self {
         let (beside_misses, missed_at) = Default::default();
-        Self { batches: Semaphore::new(HOST_BATCHES_AT_ONCE), beside_misses, missed_at }
+        Self { batches: Arc::new(Semaphore::new(HOST_BATCHES_AT_ONCE)), beside_misses, missed_at }
     }
 }
 
@@ -112,13 +125,31 @@ impl Turns {
         *self.missed_at.lock() = Some(Instant::now());
     }
 
-    /// The right to have a batch on its way. A miss queues behind those in the network, so while
-    /// there are misses the host has only one that is not urgent.
-    pub async fn take(&self, is_urgent: bool) -> impl Send {
+    /// A miss queues behind the batches in the network, so while there are misses the host has only
+    /// one that is not urgent.
+    pub async fn take(&self, is_urgent: bool) -> Turn {
         let is_missing = self.missed_at.lock().is_some_and(|at| at.elapsed() < MISSES_EXPECTED_FOR);
-        let only =
-            if is_missing && !is_urgent { Some(self.beside_misses.lock().await) } else { None };
-        (only, self.batches.acquire().await)
+        let _beside_misses = match is_missing && !is_urgent {
+            true => Some(self.beside_misses.clone().lock_owned().await),
+            false => None,
+        };
+        let _batch = self.batches.clone().acquire_owned().await.expect("it is never closed");
+        Turn { _beside_misses, _batch }
+    }
+}
+
+impl Turn {
+    /// A `store` that waits for an eviction outlasts its fill. It keeps the turn, or else each fork
+    /// that ends meanwhile would leave more of the host's blocking threads waiting.
+    pub async fn end_with<T: Send + 'static>(
+        self,
+        store: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        let store = move || {
+            let _turn = self;
+            store()
+        };
+        spawn_blocking(store).await.map_err(Error::internal)
     }
 }
 
@@ -138,5 +169,15 @@ mod tests {
         assert_eq!((at_once(false), at_once(true)), (1, HOST_BATCHES_AT_ONCE));
         tokio::time::advance(MISSES_EXPECTED_FOR).await;
         assert_eq!(at_once(false), HOST_BATCHES_AT_ONCE);
+    }
+
+    #[tokio::test]
+    async fn a_store_keeps_its_turn_after_its_fill_has_ended() {
+        let (turns, (disk, wait)) = (Turns::default(), std::sync::mpsc::channel::<()>());
+        let store = turns.take(true).await.end_with(move || wait.recv());
+        assert!(store.now_or_never().is_none());
+        assert_eq!(turns.batches.available_permits(), HOST_BATCHES_AT_ONCE - 1);
+        drop(disk);
+        assert!(turns.batches.acquire_many(HOST_BATCHES_AT_ONCE as u32).await.is_ok());
     }
 }

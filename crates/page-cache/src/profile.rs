@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use silt_base::{Error, Key, Result, checksum};
@@ -53,6 +54,16 @@ pub struct Forecast {
     pub possible: Vec<Key>,
     /// By the key of each relation fork's first page.
     pub forks: HashMap<Key, ForkUse>,
+    /// Likewise.
+    pub scattered: HashMap<Key, Scattered>,
+}
+
+/// The pages of a relation fork that only one compute read.
+pub struct Scattered {
+    /// Two computes have each read at least so many. It is not zero.
+    pub reads: u32,
+    /// Has them all.
+    pub blocks: Range<u32>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -103,6 +114,7 @@ impl ReadProfile {
             fork.is_index |= page.is_index;
             fork.readers |= page.readers;
         }
+        let scattered = scattered(&pages);
         // A page that only one of a table's readers needed was probably chosen at random.
         pages.retain(|(key, PageUse { readers, .. })| {
             readers.count_ones() > 1
@@ -110,7 +122,7 @@ impl ReadProfile {
                 || *readers == forks[&first_of(*key)].readers
         });
         pages.sort_by_key(|(_, page)| Reverse(page.readers.count_ones()));
-        let mut forecast = Forecast { forks, ..Forecast::default() };
+        let mut forecast = Forecast { forks, scattered, ..Forecast::default() };
         for (key, page) in pages {
             // Catalog pages are few, and a rare kind of migration needs dozens of its own.
             match is_system(key) || page.readers.count_ones() * LIKELY_ONE_IN >= computes {
@@ -188,6 +200,23 @@ impl ScanDetector {
 /// The key of the first page of `key`'s relation fork.
 pub fn first_of(key: Key) -> Key {
     Key { block: 0, ..key }
+}
+
+/// One compute proves nothing: it may be a timeline's first fork, or its primary.
+fn scattered(pages: &[(Key, PageUse)]) -> HashMap<Key, Scattered> {
+    let mut forks = HashMap::<Key, (u32, u32, [u32; Readers::BITS as usize])>::new();
+    for (key, page) in pages.iter().filter(|(_, page)| page.readers.is_power_of_two()) {
+        let (first, last, reads) = forks.entry(first_of(*key)).or_insert((u32::MAX, 0, [0; _]));
+        (*first, *last) = (key.block.min(*first), key.block.max(*last));
+        reads[page.readers.trailing_zeros() as usize] += 1;
+    }
+    let summary =
+        |(key, (first, last, mut reads)): (Key, (u32, u32, [u32; Readers::BITS as usize]))| {
+            reads.sort_unstable();
+            let reads = reads[reads.len() - 2];
+            (reads > 0).then_some((key, Scattered { reads, blocks: first..last.saturating_add(1) }))
+        };
+    forks.into_iter().filter_map(summary).collect()
 }
 
 fn aged(readers: Readers, computes: u64) -> Readers {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use silt_base::{Key, Lsn, TenantId, TimelineId};
@@ -100,6 +101,22 @@ impl Host {
         let blocks: u64 = files.map(|file| file.unwrap().metadata().unwrap().blocks()).sum();
         blocks * 512 / PAGE_BYTES as u64
     }
+}
+
+#[tokio::test]
+async fn whole_tables_get_only_free_room_and_that_of_pages_that_were_filled_in_vain() {
+    let mut host = Host { now: Time::now(), ..Host::new() };
+    let (began, hour) = (SystemTime::now(), Duration::from_secs(3600));
+    host.read(1, 0..600).await;
+    assert!(host.caches.claim_spare_room(150));
+    host.fill(2, 0..200).await;
+    host.caches.count_idle_pages(began + hour / 2);
+    assert!(!host.caches.claim_spare_room(1));
+    host.caches.count_idle_pages(began + 2 * hour);
+    assert_eq!(
+        [201, 150, 51, 50].map(|it| host.caches.claim_spare_room(it)),
+        [false, true, false, true]
+    );
 }
 
 #[tokio::test]

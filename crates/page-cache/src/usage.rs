@@ -3,7 +3,7 @@
 //! Pages that Postgres has read are evicted only when *they* exceed their share of the cache. So there
 //! is always room to fill for a tenant that is new to the host, and that displaces none of them.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,8 @@ const ALL_PERCENT: (u64, u64) = (95, 90);
 pub const PROTECTED_PERCENT: u64 = 50;
 /// What one timeline has read only once beyond this share goes first, so a scan evicts itself.
 const SCAN_PERCENT: u64 = 25;
+/// A filled page that nobody has read for this long gives way to a table that is fetched whole.
+const IDLE_AFTER: Duration = Duration::from_secs(3600);
 /// Into how many groups a cache's pages of one class are divided by age.
 const GROUPS_PER_CLASS: usize = 16;
 
@@ -152,6 +154,13 @@ pub fn choose_read(caches: &[Vec<Group>], pages: u64, limit: u64) -> Vec<Placed>
     let mut chosen = split_oldest(scanned, pages).0;
     chosen.extend(split_oldest(others, pages - total(&chosen)).0);
     chosen
+}
+
+/// How many pages of `groups` were filled long before `now`, and never read.
+pub fn idle_pages(groups: &[Group], now: SystemTime) -> u64 {
+    let since = Time::from(now - IDLE_AFTER);
+    let idle = groups.iter().filter(|it| it.newest.class == Class::Filled && it.newest.at <= since);
+    idle.map(|group| group.pages).sum()
 }
 
 /// Chooses up to `pages` that were never read.

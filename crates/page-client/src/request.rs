@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use silt_base::{Error, Key, KeyRange, Lsn, Result, TimelineId};
 use silt_wire::protocol::pages::{
     Changes, Client, Moment, Page, Pages, Scanned, Subject, WalFingerprint,
@@ -9,8 +10,8 @@ use silt_wire::protocol::pages::{
 
 use crate::servers::Line;
 
-/// A read of this many keys is a prefetch or a fill, and can wait for a connection to be opened.
-const LONG_READ_KEYS: usize = 65;
+/// A read of more keys is a prefetch or a fill, and can wait for a connection to be opened.
+pub const SHORT_READ_KEYS_MAX: usize = 64;
 
 pub(crate) trait Request: Clone + Send + Sync + 'static {
     type Reply: Send;
@@ -59,7 +60,11 @@ impl Request for Read {
     }
 
     fn line(&self) -> Line {
-        if self.keys.len() >= LONG_READ_KEYS { Line::for_long_answer() } else { Line::default() }
+        if self.keys.len() > SHORT_READ_KEYS_MAX {
+            Line::for_long_answer()
+        } else {
+            Line::default()
+        }
     }
 
     async fn send(&self, to: &Client, about: Subject) -> Result<Vec<Page>> {
@@ -179,6 +184,36 @@ impl Request for Ingest {
 
     async fn send(&self, to: &Client, about: Subject) -> Result<Lsn> {
         to.ingest(about, self.wanted, self.patience).await
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct ReadWal {
+    pub timeline_start: Lsn,
+    pub from: Lsn,
+}
+
+impl Request for ReadWal {
+    type Reply = Bytes;
+
+    fn needs(&self) -> Lsn {
+        self.timeline_start
+    }
+
+    /// The server may have to list the archive, and fetch megabytes from it.
+    fn patience(&self) -> Duration {
+        Duration::from_secs(10)
+    }
+
+    fn line(&self) -> Line {
+        Line::for_long_answer()
+    }
+
+    async fn send(&self, to: &Client, about: Subject) -> Result<Bytes> {
+        let wal = Some(to.read_wal(about, self.from).await?).filter(|it| !it.is_empty());
+        wal.ok_or_else(|| {
+            Error::unavailable(format_args!("no acceptor gives WAL at {}", self.from))
+        })
     }
 }
 

@@ -28,6 +28,8 @@ mod profiles;
 mod reads;
 mod restores;
 mod service;
+mod slots;
+mod splits;
 mod tenants;
 
 use std::convert::Infallible;

@@ -20,8 +20,8 @@ pub const MAILBOXES_MAX: usize = 64;
 /// The most pages in one answer.
 pub const MAILBOX_PAGES: usize = 64;
 /// A process that sleeps is woken on some idle processor, which costs more than the page does. So
-/// it first offers its own processor to the host's thread, this many times.
-const YIELDS_MAX: usize = 16;
+/// it first offers its own processor to the host's thread, for long enough to wake that on another.
+const YIELDING_MAX: Duration = Duration::from_micros(200);
 
 const WORD_BYTES: usize = size_of::<u64>();
 
@@ -153,11 +153,12 @@ impl Mailbox<'_> {
         query.store(&self.header.query);
         self.header.processor.store(sched_getcpu() as u32, Relaxed);
         self.change(ANSWERED, ASKED).then(|| self.wake())?;
-        for _ in (0..YIELDS_MAX).take_while(|_| self.is_in(ASKED)) {
+        let asked_at = Instant::now();
+        while self.is_in(ASKED) && asked_at.elapsed() < YIELDING_MAX {
             sched_yield();
         }
         if self.change(ASKED, AWAITED) {
-            let due = Instant::now() + patience;
+            let due = asked_at + patience;
             while self.is_in(AWAITED) && self.sleep(self.state(AWAITED), due) {}
         }
         if !self.is_in(ANSWERED) || Query::load(&self.header.answered) != query {

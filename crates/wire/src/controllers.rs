@@ -3,9 +3,9 @@
 //! Every controller hears every node, so that each can judge liveness without the catalog. The
 //! answers tell the node which controllers are fit, so no other call has to find that out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::drain::Drain;
+use crate::health::is_distant;
 use crate::health::peers::Pings;
 use crate::protocol::control::{self, Heartbeat, HeartbeatReply};
 use crate::transport::Peer;
@@ -38,6 +39,8 @@ pub struct Controllers {
     verdicts: Mutex<BTreeMap<usize, bool>>,
     /// What each controller that answers says of this node's drain.
     drains: Mutex<BTreeMap<usize, (Drain, Vec<PostgresVersion>)>>,
+    /// Those whose last answer was late because of the network.
+    distant: Mutex<BTreeSet<usize>>,
 }
 
 impl Controllers {
@@ -58,6 +61,7 @@ impl Controllers {
             cluster_version,
             verdicts,
             drains: Mutex::default(),
+            distant: Mutex::default(),
         }
     }
 
@@ -73,6 +77,12 @@ impl Controllers {
     /// Whether the last heartbeat to each controller has failed.
     pub fn are_all_silent(&self) -> bool {
         self.verdicts.lock().is_empty()
+    }
+
+    /// Whether the network to most controllers is slow. They are in different zones, so the cause is
+    /// then at this node's end.
+    pub(crate) fn are_distant(&self) -> bool {
+        2 * self.distant.lock().len() > self.addresses.len()
     }
 
     /// What the cluster's object storage is marked with, once a controller has said so.
@@ -126,7 +136,7 @@ impl Controllers {
         describe: impl Fn(bool) -> Heartbeat,
     ) {
         let pings = Mutex::new(pings);
-        let send = |index| self.send_to(index, &pings, is_serving.subscribe(), &describe);
+        let send = |index| self.send_to(index, &pings, is_serving, &describe);
         join_all((0..self.addresses.len()).map(send)).await;
     }
 
@@ -134,7 +144,7 @@ impl Controllers {
         &self,
         index: usize,
         pings: &Mutex<Pings>,
-        mut is_serving: watch::Receiver<bool>,
+        announcer: &watch::Sender<bool>,
         describe: &impl Fn(bool) -> Heartbeat,
     ) {
         let connect = || {
@@ -143,7 +153,9 @@ impl Controllers {
             control::Client(caller).with_timeout(HEARTBEAT_TIMEOUT)
         };
         let (mut controller, mut known_directory) = (connect(), None);
+        let mut is_serving = announcer.subscribe();
         loop {
+            let began = Instant::now();
             let heartbeat = describe(*is_serving.borrow_and_update());
             let answer = self.time(index, controller.heartbeat(heartbeat, known_directory)).await;
             let pause = match answer {
@@ -152,10 +164,16 @@ impl Controllers {
                     if let Some(news) = reply.directory {
                         known_directory = Some(news.digest);
                         self.dialer.directory().learn_all(&news.nodes);
+                        self.dialer.directory().learn_zones(news.zones);
                         let roles = news.nodes.iter().map(|(name, entry)| (*name, entry.role));
                         pings.lock().learn(index, roles);
                     }
-                    Heartbeat::INTERVAL
+                    let is_distant = is_distant(&self.addresses[index], began.elapsed()).await;
+                    if self.note_distance(index, is_distant) {
+                        // This measures the way to the others at once, and tells them all.
+                        announcer.send_modify(|_| ());
+                    }
+                    Heartbeat::INTERVAL.saturating_sub(began.elapsed()).max(RETRY_PAUSE)
                 }
                 Err(error) => {
                     tracing::debug!(%error, "a controller missed a heartbeat");
@@ -165,6 +183,7 @@ impl Controllers {
                     self.client.0.reconnect(index);
                     self.verdicts.lock().remove(&index);
                     self.drains.lock().remove(&index);
+                    self.note_distance(index, false);
                     RETRY_PAUSE
                 }
             };
@@ -179,6 +198,12 @@ impl Controllers {
         }
         self.client.0.suspect(index, true);
         call.await
+    }
+
+    /// Returns whether that is news.
+    fn note_distance(&self, index: usize, is_distant: bool) -> bool {
+        let mut distant = self.distant.lock();
+        if is_distant { distant.insert(index) } else { distant.remove(&index) }
     }
 
     fn note(&self, index: usize, reply: &HeartbeatReply) {

@@ -80,12 +80,21 @@ pub struct NodeEntry {
 #[derive(Clone, Default)]
 pub struct Directory {
     entries: Arc<RwLock<BTreeMap<NodeName, NodeEntry>>>,
-    /// The nodes that the latest list from a controller lacked. Their addresses are kept, since a
-    /// controller that has just started may not know everyone.
-    unlisted: Arc<RwLock<BTreeSet<NodeName>>>,
+    notes: Arc<RwLock<Notes>>,
     is_listed: Arc<AtomicBool>,
     /// Locked throughout a change, so that two never write the file at once.
     file: Arc<Mutex<Option<PathBuf>>>,
+}
+
+/// What is not kept on disk.
+#[derive(Default)]
+struct Notes {
+    /// The nodes that the latest list from a controller lacked. Their addresses are kept, since a
+    /// controller that has just started may not know everyone.
+    unlisted: BTreeSet<NodeName>,
+    own_zone: Option<String>,
+    /// WAL travels to and from these, so no other node's zone matters.
+    acceptors_zones: BTreeMap<NodeName, String>,
 }
 
 impl Directory {
@@ -94,6 +103,27 @@ impl Directory {
         let entries = stored.and_then(|text| toml::from_str(&text).ok()).unwrap_or_default();
         let (entries, file) = (Arc::new(RwLock::new(entries)), Arc::new(Mutex::new(Some(file))));
         Self { entries, file, ..Self::default() }
+    }
+
+    /// For a node in that zone.
+    #[must_use]
+    pub fn seen_from(self, zone: Option<&str>) -> Self {
+        self.notes.write().own_zone = zone.map(Into::into);
+        self
+    }
+
+    /// Whether `acceptor` is known to be in a zone, and this node is not known to share that.
+    pub fn is_in_another_zone(&self, acceptor: NodeName) -> bool {
+        let notes = self.notes.read();
+        notes
+            .acceptors_zones
+            .get(&acceptor)
+            .is_some_and(|zone| notes.own_zone.as_ref() != Some(zone))
+    }
+
+    /// Keeps the others, since a controller of an earlier release names none.
+    pub fn learn_zones(&self, zones: BTreeMap<NodeName, String>) {
+        self.notes.write().acceptors_zones.extend(zones);
     }
 
     pub fn address_of(&self, node: NodeName) -> Result<String> {
@@ -143,12 +173,12 @@ impl Directory {
         self.learn(list.iter().cloned());
         let mut unlisted = BTreeSet::from_iter(self.entries.read().keys().copied());
         list.iter().for_each(|(name, _)| _ = unlisted.remove(name));
-        *self.unlisted.write() = unlisted;
+        self.notes.write().unlisted = unlisted;
     }
 
     /// Only a hint: a controller that has just started may not list every node.
     pub fn seems_removed(&self, node: NodeName) -> bool {
-        self.unlisted.read().contains(&node)
+        self.notes.read().unlisted.contains(&node)
     }
 
     /// `change` returns whether it changed anything.

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::cluster_id::ClusterId;
 use crate::controllers::Controllers;
 use crate::health::peers::{self, Pings};
-use crate::health::{Check, Health, probe_disk};
+use crate::health::{Check, Flushes, Health, probe_disk};
 use crate::protocol::control::{self, Heartbeat, NodeStatus};
 use crate::security::HandshakeQueue;
 use crate::transport::Greeter;
@@ -89,6 +89,7 @@ struct Inner {
     controllers: Controllers,
     cluster_id: ClusterId,
     health: Health,
+    flushes: Flushes,
     status: Mutex<NodeStatus>,
     is_serving: watch::Sender<bool>,
     leaving: CancellationToken,
@@ -101,6 +102,7 @@ impl Node {
         std::fs::create_dir_all(&options.dir).context(options.dir.display())?;
         let listener = bind(options.listen, &options)?;
         let directory = Directory::stored_in(options.dir.join("nodes.toml"));
+        let directory = directory.seen_from(options.zone.as_deref());
         let dialer = Dialer::new(directory, &secrets, !options.plaintext)?;
         let tls = (!options.plaintext).then(|| secrets.identity()).transpose()?;
         let node = Self(Arc::new(Inner {
@@ -118,6 +120,7 @@ impl Node {
             controllers: Controllers::new(options.name, role, &options.controllers, &dialer),
             cluster_id: ClusterId::stored_in(options.dir.join("cluster-id")),
             health: Health::default(),
+            flushes: Flushes::default(),
             dialer,
             status: Mutex::default(),
             is_serving: watch::Sender::new(false),
@@ -197,8 +200,9 @@ impl Node {
 
     /// Has the node's health depend on its disk. That of a storage node or a compute host always does.
     pub fn watch_disk(&self) {
-        let directory = self.dir().to_owned();
-        self.spawn(self.health().watch(Check::Disk, move || probe_disk(directory.clone())));
+        let (directory, flushes) = (self.dir().to_owned(), self.0.flushes.clone());
+        let probe = move || probe_disk(directory.clone(), flushes.clone());
+        self.spawn(self.health().watch(Check::Disk, probe));
     }
 
     /// Whether a load balancer should send it work.
@@ -243,7 +247,15 @@ impl Node {
     pub fn status(&self) -> NodeStatus {
         let status = self.0.status.lock().clone();
         let machine = self.options().machine.clone().filter(|name| !name.is_empty());
-        NodeStatus { symptoms: self.health().symptoms(), machine, ..status }
+        let (is_distant, slow_flushes) =
+            (self.controllers().are_distant(), self.0.flushes.slow_count());
+        NodeStatus {
+            symptoms: self.health().symptoms(),
+            machine,
+            is_distant,
+            slow_flushes,
+            ..status
+        }
     }
 
     /// Changes what heartbeats say of this node.

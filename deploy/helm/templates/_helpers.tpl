@@ -11,7 +11,7 @@ app.kubernetes.io/component: {{ .role }}
 {{- and (eq .role "pageserver") (eq .root.Values.layout "together") | ternary "compute" .role }}
 {{- end }}
 
-{{/* The variables that the chart sets, as a mapping. An acceptor's dictionary also has `zone`. */}}
+{{/* The variables that the chart sets, as a mapping. The dictionary may also have `zone`. */}}
 {{- define "silt.settings" -}}
 {{- $values := .root.Values }}
 {{- $release := .root.Release }}
@@ -22,6 +22,7 @@ app.kubernetes.io/component: {{ .role }}
 {{- end }}
 SILT_ADVERTISE: $(SILT_NODE_NAME).{{ $domain }}
 SILT_CONTROLLERS: {{ join "," $controllers | quote }}
+SILT_DRAIN_TIMEOUT: 4m
 SILT_LISTEN: 0.0.0.0:7400
 SILT_MONITOR_LISTEN: 0.0.0.0:7490
 SILT_NODE_DIR: /var/lib/silt/node
@@ -32,7 +33,7 @@ SILT_ETCD: {{ join "," $values.etcd | required "set etcd" | quote }}
 SILT_ETCD_TLS_DIR: /etc/silt/etcd
 SILT_GATEWAY_ADDRESS: {{ required "set gatewayAddress" $values.gatewayAddress | quote }}
 SILT_HTTP_LISTEN: 0.0.0.0:7480
-{{- else if eq .role "acceptor" }}
+{{- else if .zone }}
 SILT_ZONE: {{ .zone | quote }}
 {{- else if eq .role "gateway" }}
 SILT_POSTGRES_LISTEN: 0.0.0.0:5432

@@ -1,4 +1,4 @@
-{{/* A pod's spec. Takes a dictionary with `root`, `role` and, for an acceptor, `zone`. */}}
+{{/* A pod's spec. Takes a dictionary with `root`, `role` and perhaps `zone`. */}}
 {{- define "silt.pod" -}}
 {{- $values := .root.Values }}
 {{- $own := get $values.roles .role }}
@@ -7,11 +7,13 @@
 {{- with .zone }}
 {{- $_ := set $nodeSelector "topology.kubernetes.io/zone" . }}
 {{- end -}}
+serviceAccountName: {{ .root.Release.Name }}-{{ .role }}
 automountServiceAccountToken: false
 # Their names would begin with SILT_.
 enableServiceLinks: false
-# A node drains for up to 30 minutes, and a compute host saves unlogged tables for up to ten more.
-terminationGracePeriodSeconds: 2460
+# A node drains for four minutes, since autoscalers kill a pod after ten. That leaves a compute host
+# six to save unlogged tables, of the ten that it may take.
+terminationGracePeriodSeconds: 900
 imagePullSecrets: {{ toJson $values.imagePullSecrets }}
 nodeSelector: {{ toJson $nodeSelector }}
 tolerations: {{ toJson ($placed.tolerations | default list) }}
@@ -52,12 +54,44 @@ securityContext:
 containers:
   - name: silt
     image: {{ required "set image" $values.image | quote }}
+    {{- if and (eq .role "compute") (ne $own.privileges "none") }}
+    command: [tini, --, sh, -euc]
+    args:
+      - |
+        # Kubernetes can make these two a likelier victim of a lack of memory than the computes.
+        echo 0 >/proc/$PPID/oom_score_adj
+        echo 0 >/proc/self/oom_score_adj
+        group=/sys/fs/cgroup$(sed -n 's/^0:://p' /proc/self/cgroup)
+        if [ -e "$group/memory.oom.group" ]; then
+          [ -w "$group" ] || mount -o remount,bind,rw /sys/fs/cgroup
+          echo 0 >"$group/memory.oom.group"
+          # The host must be alone in its control group to make others in it.
+          mkdir -p "$group/init"
+          echo $PPID >"$group/init/cgroup.procs"
+        fi
+        exec silt serve compute
+    securityContext:
+      {{- if eq $own.privileges "all" }}
+      privileged: true
+      {{- else }}
+      # The runtimes' default profiles forbid `mount` and `pivot_root`. Each compute has a filter of its own.
+      seccompProfile: {type: Unconfined}
+      appArmorProfile: {type: Unconfined}
+      capabilities:
+        drop: [ALL]
+        add: [CHOWN, DAC_OVERRIDE, FOWNER, KILL, SETGID, SETUID, SYS_ADMIN, SYS_NICE, SYS_PTRACE, SYS_RESOURCE]
+      {{- end }}
+    {{- else }}
     args: [serve, {{ .role }}]
     securityContext:
       allowPrivilegeEscalation: false
-      {{- if ne .role "compute" }}
+      {{- if eq .role "compute" }}
+      # For the threads that commits and page reads wait for.
+      capabilities: {add: [SYS_NICE]}
+      {{- else }}
       capabilities: {drop: [ALL]}
       {{- end }}
+    {{- end }}
     resources: {{ toJson ($own.resources | default dict) }}
     env:
       - name: SILT_NODE_NAME
@@ -69,7 +103,7 @@ containers:
         {{- /* Helm would print a large number with an exponent. */}}
         value: {{ kindIs "string" $value | ternary $value (toJson $value) | quote }}
       {{- end }}
-    {{- if has .role (list "controller" "acceptor" "pageserver") }}
+    {{- if and $values.secrets.objectStore (has .role (list "controller" "acceptor" "pageserver")) }}
     envFrom:
       - secretRef: {name: {{ $values.secrets.objectStore | quote }}}
     {{- end }}

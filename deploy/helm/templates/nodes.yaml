@@ -10,14 +10,19 @@
 {{- if not (has .Values.layout (list "separate" "together")) }}
 {{- fail "layout is separate or together" }}
 {{- end }}
+{{- if not (has .Values.roles.compute.privileges (list "limited" "all" "none")) }}
+{{- fail "roles.compute.privileges is limited, all or none" }}
+{{- end }}
 
-{{- /* A pod cannot learn its node's zone, so each zone's acceptors are a set of their own. */}}
+{{- /* A pod cannot learn its node's zone, so each role that keeps or sends WAL has a set in each zone. */}}
 {{- $sets := dict }}
-{{- range list "controller" "pageserver" "compute" "gateway" }}
+{{- range list "controller" "gateway" }}
 {{- $_ := set $sets . (dict "root" $ "role" .) }}
 {{- end }}
 {{- range $place, $zone := .Values.zones }}
-{{- $_ := set $sets (printf "acceptor-%d" $place) (dict "root" $ "role" "acceptor" "zone" (toString $zone)) }}
+{{- range $name, $role := dict "acceptor" "acceptor" "pages" "pageserver" "compute" "compute" }}
+{{- $_ := set $sets (printf "%s-%d" $name $place) (dict "root" $ "role" $role "zone" (toString $zone)) }}
+{{- end }}
 {{- end }}
 
 {{- range $name, $set := $sets }}

@@ -85,3 +85,11 @@ def as_role(url, role):
     """A branch's password opens every ordinary role."""
     branch = psycopg.conninfo.conninfo_to_dict(url)["user"].split(".", 1)[1]
     return psycopg.conninfo.make_conninfo(url, user=f"{role}.{branch}")
+
+
+def masked_copy(c, source, reader, rules, *flags):
+    """Copies into the tenant `shop`. Returns what `silt` does."""
+    path = source.dir + "/masking.toml"
+    with open(path, "w") as file:
+        file.write(rules)
+    return silt(c, "tenant", "import", "shop", "--from", reader, "--masking", path, *flags)

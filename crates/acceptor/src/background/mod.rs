@@ -18,6 +18,7 @@ use std::time::Duration;
 use silt_base::{Member, Membership, Result};
 use silt_objects::Objects;
 use silt_wire::Node;
+use tokio::sync::Semaphore;
 
 use crate::Options;
 use crate::engine::Engine;
@@ -32,6 +33,7 @@ pub struct BackgroundTasks {
     /// No report to the catalog, by this process or an earlier one on this copy of the disk, has
     /// named a higher sequence. Nobody else reports, so a higher mark there is of another copy.
     highest_report: AtomicU64,
+    archive_turns: Semaphore,
 }
 
 impl BackgroundTasks {
@@ -45,6 +47,7 @@ impl BackgroundTasks {
             engine: engine.clone(),
             objects: OnceLock::new(),
             highest_report: engine.store.mark().sequence.into(),
+            archive_turns: Semaphore::new(offload::ARCHIVE_TURNS),
         }
     }
 

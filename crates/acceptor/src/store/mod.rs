@@ -27,6 +27,7 @@ mod tests;
 mod ticket;
 mod timeline;
 mod witnessed;
+mod writers;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -53,10 +54,11 @@ use silt_base::{
 use silt_consensus::enrolment::DiskPast;
 use silt_consensus::{
     Acceptor, Action, Backpressure, DiskWatermark, Reply, Request, RequestContext, Status, Step,
-    TimelineRecovery, WriterNews,
+    TimelineRecovery,
 };
 use tables::{Resident, Tables};
 use tokio::sync::watch;
+use writers::Told;
 
 use crate::UptimeClock;
 use crate::disk::Disk;
@@ -103,23 +105,24 @@ struct Draft {
     room_for_repairs: Backpressure,
     heard_writer: bool,
     /// As in a [`Resident`].
-    news: (Term, WriterNews),
+    told: Told,
     timeline_recovery: TimelineRecovery,
 }
 
 impl Draft {
     fn handle(&mut self, request: Request, context: &RequestContext) -> Step {
         let asked = request.membership.clone();
-        let told = request.news;
+        let news = request.news;
         let mut step = self.acceptor.handle(request, context);
         if let Some(reply) = &mut step.reply {
+            // A poll stores no membership.
+            let generation = reply.status.membership.generation.max(asked.generation);
             // A candidate may give up, and leave the writer before it to go on.
             if step.heard_writer && reply.status.follows(reply.status.promised) {
-                let told = (reply.status.promised, told);
-                self.news = self.news.max(told);
+                self.told.note(reply.status.promised, generation, news);
             }
             if reply.status.history.term() > Term(0) {
-                reply.status.news = self.news.1;
+                reply.status.news = self.told.news(generation);
             }
             self.timeline_recovery.qualify(&mut reply.status, context.me, &self.acceptor, &asked);
         }
@@ -381,7 +384,7 @@ impl Store {
             takes_uncommitted: space.takes_uncommitted(own.uncommitted, tenant.uncommitted),
             room_for_repairs,
             heard_writer: false,
-            news: resident.news,
+            told: resident.told,
             timeline_recovery,
         })
     }

@@ -43,7 +43,7 @@ impl Store {
             (tables.summary.position.address.segment, tables.usage_of(id.tenant).held);
         let resident = tables.resident(id, now)?;
         let status = resident.timeline.acceptor.status(&self.context(resident, space, held, now));
-        let status = Status { news: resident.news.1, ..status };
+        let status = Status { news: resident.told.news(status.membership.generation), ..status };
         let wanted = choose(&status);
 
         let mut reading = Reading { id, pieces: Vec::new(), is_quick: true };

@@ -4,6 +4,7 @@ mod calls;
 mod controllers;
 mod early_forks;
 mod transfer;
+mod usage;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -139,7 +140,9 @@ impl Client {
         let mut began = (!self.is_slow_by_right).then(Instant::now);
         let mut pause = PAUSE_MIN;
         let subject = match path {
-            ["tenants", subject, ..] | ["imports", _, "pieces", subject] => Some(*subject),
+            ["tenants", subject, ..] | ["imports", _, "pieces" | "stash", subject] => {
+                Some(*subject)
+            }
             _ => None,
         };
         loop {

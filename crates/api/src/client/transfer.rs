@@ -6,10 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use reqwest::{Body, Method, RequestBuilder, Response};
-use silt_base::{Error, ImageId, Lsn, Result};
+use silt_base::{Error, ImageId, Key, KeyRange, Lsn, Result};
 
 use super::{Client, LONG_ATTEMPT_TIMEOUT, read_reply, send, unreachable};
-use crate::{At, AtQuery, Done, EXPORTED_LSN, FinishImport, ImportTenant, PendingImport, Tenant};
+use crate::{
+    At, AtQuery, Done, EXPORTED_LSN, FinishImport, ImageFrame, ImportPart, ImportPasswords,
+    ImportTenant, PendingImport, Tenant,
+};
 
 /// Longer than a controller waits for page servers.
 const SILENCE_MAX: Duration = Duration::from_secs(150);
@@ -62,12 +65,17 @@ impl Client {
         self.call(Method::POST, &["imports", &id.to_string(), "finish"], fill).await
     }
 
-    /// `body` gives the piece's [`crate::ImageFrame`]s from the start, for each controller that is
+    pub async fn import_passwords(&self, tenant: &str, wanted: &ImportPasswords) -> Result<()> {
+        let path = ["tenants", tenant, "imported-passwords"];
+        self.call(Method::POST, &path, |request| request.json(wanted)).await.map(|Done {}| ())
+    }
+
+    /// `body` gives the part's [`ImageFrame`]s from the start, for each controller that is
     /// tried.
-    pub async fn import_piece<S: Stream<Item = Result<Vec<u8>>> + Send + 'static>(
+    pub async fn import_part<S: Stream<Item = Result<Vec<u8>>> + Send + 'static>(
         &self,
         id: ImageId,
-        number: u32,
+        part: ImportPart,
         mut body: impl FnMut() -> S,
     ) -> Result<()> {
         let attempt = |request: RequestBuilder| {
@@ -80,8 +88,38 @@ impl Client {
                 unreadable.get().map_or(reply.map(Ok), |error| Ok(Err(error.clone())))
             }
         };
-        let path = ["imports", &id.to_string(), "pieces", &number.to_string()];
+        let (kind, number) = match part {
+            ImportPart::Piece(number) => ("pieces", number),
+            ImportPart::Stashed(number) => ("stash", number),
+        };
+        let path = ["imports", &id.to_string(), kind, &number.to_string()];
         self.ask_controllers(Method::POST, &path, attempt).await?.map(|Done {}| ())
+    }
+
+    /// The entries that a stashed batch has in `ranges`, which ascend.
+    pub async fn read_stash(
+        &self,
+        id: ImageId,
+        batch: u32,
+        ranges: &[KeyRange],
+    ) -> Result<Vec<(Key, Bytes)>> {
+        let wanted =
+            ranges.iter().map(|keys| ImageFrame::Stashed(batch, *keys.start(), *keys.end()));
+        let wanted = Bytes::from(ImageFrame::body_of(wanted));
+        let attempt = |request: RequestBuilder| {
+            let reply = send(request.body(wanted.clone()).timeout(SILENCE_MAX));
+            async move { reply.await?.bytes().await.map_err(unreachable) }
+        };
+        let path = ["imports", &id.to_string(), "read-stash"];
+        let mut body = self.ask_controllers(Method::POST, &path, attempt).await?.into();
+        let mut entries = Vec::new();
+        loop {
+            match ImageFrame::decode(&mut body)? {
+                Some(ImageFrame::Entry(key, value)) => entries.push((key, value)),
+                Some(ImageFrame::End) => return Ok(entries),
+                _ => return Err(Error::internal("the controller's reply is odd")),
+            }
+        }
     }
 
     /// A branch's data directory at its head or at `at`, and the LSN that it shows. One request

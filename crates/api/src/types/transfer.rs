@@ -51,6 +51,37 @@ pub struct FinishImport {
     pub postgres: PostgresVersion,
 }
 
+/// Passwords of an import's source, which are to open the tenant's `main` and none of its forks.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ImportPasswords {
+    #[schema(max_items = 50)]
+    pub passwords: Vec<ImportedPassword>,
+}
+
+impl ImportPasswords {
+    /// They are stored in one transaction.
+    pub const COUNT_MAX: usize = 50;
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ImportedPassword {
+    /// What the role has as its `rolpassword` in the tenant.
+    pub placeholder: String,
+    /// What it had at the source.
+    pub verifier: String,
+}
+
+/// The two ways in which an import stores a body of [`ImageFrame`]s.
+#[derive(Clone, Copy)]
+pub enum ImportPart {
+    /// The piece of the image that has this number.
+    Piece(u32),
+    /// A batch of pages that is stashed under this number, for pieces to refer to.
+    Stashed(u32),
+}
+
 /// The body of a piece is a sequence of these, each after its length in four bytes.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ImageFrame {
@@ -58,6 +89,8 @@ pub enum ImageFrame {
     Entry(Key, Bytes),
     /// Without this, the body was cut short.
     End,
+    /// Stands for the entries from the first key to the last in the stashed batch of this number.
+    Stashed(u32, Key, Key),
 }
 
 impl ImageFrame {
@@ -70,6 +103,13 @@ impl ImageFrame {
         postcard::to_io(self, &mut *body).expect("a vector has room");
         let length = body.len() - start - Self::LENGTH_BYTES;
         (&mut body[start..]).put_u32_le(length as u32);
+    }
+
+    /// A whole body of `frames`.
+    pub fn body_of(frames: impl IntoIterator<Item = Self>) -> Vec<u8> {
+        let mut body = Vec::new();
+        frames.into_iter().chain([Self::End]).for_each(|frame| frame.encode(&mut body));
+        body
     }
 
     /// Takes the first frame off `body`, if it is all there.

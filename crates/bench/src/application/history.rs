@@ -4,10 +4,12 @@
 //! steps of different writers commute, so the count of each writer's steps fixes the whole database.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::RwLock;
 use silt_base::{Error, Result};
+
+use crate::harness::Session;
 
 pub(super) const WRITERS_MAX: usize = 32;
 pub(super) const CHECKS_PER_STEP: usize = 8;
@@ -96,10 +98,17 @@ impl History {
         self.times.write().push(began..Instant::now());
     }
 
-    /// How long each timed step took that ended within `period`. Reconnections are included.
-    pub fn step_times(&self, period: &Range<Instant>) -> Vec<Duration> {
-        let times = self.times.read();
-        times.iter().filter(|it| period.contains(&it.end)).map(|it| it.end - it.start).collect()
+    /// When each timed step began and ended, of those that ended within `period`. Reconnections are
+    /// included.
+    pub fn step_times(&self, period: &Range<Instant>) -> Vec<Range<Instant>> {
+        self.times.read().iter().filter(|it| period.contains(&it.end)).cloned().collect()
+    }
+
+    /// Checks that the database of a primary that has stopped holds every step, and no other.
+    pub async fn check_end(&self, session: &Session) -> Result<()> {
+        let (moment, now) = (Moment::parse(&session.text(Moment::QUERY).await?)?, Instant::now());
+        self.check(moment, Window { opened: now, closed: now })?;
+        session.expect("select sum(activity) from repositories", &self.len().to_string()).await
     }
 
     /// Visits the steps that `moment` holds, each with its writer and its number.

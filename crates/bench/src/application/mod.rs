@@ -19,6 +19,7 @@ mod primary;
 mod prose;
 mod script;
 mod sparse;
+mod stalls;
 mod suite;
 
 pub use dataset::Dataset;
@@ -26,10 +27,11 @@ pub use documents::Documents;
 pub use history::{History, Moment, Window};
 pub use migrations::MigrationClass;
 pub use model::Model;
-pub use primary::Primary;
+pub use primary::{Pace, Primary};
 pub use prose::Prose;
 pub use script::{Outcome, Script};
-pub use sparse::SparseTables;
+pub use sparse::{Row, SparseTables};
+pub use stalls::Stalls;
 pub use suite::Suite;
 
 #[cfg(test)]

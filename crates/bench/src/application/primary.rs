@@ -47,6 +47,13 @@ pub struct Traffic {
     pub commits: Vec<Duration>,
 }
 
+/// How many records a primary's steps have cost so far.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    records: u64,
+    steps: u64,
+}
+
 struct Shared {
     dataset: Arc<Dataset>,
     history: Arc<History>,
@@ -56,6 +63,7 @@ struct Shared {
     steps: AtomicU64,
     commits: Mutex<Vec<Duration>>,
     expects_faults: AtomicBool,
+    is_cost_fixed: AtomicBool,
     stop: CancellationToken,
 }
 
@@ -78,6 +86,7 @@ impl Primary {
             steps: AtomicU64::new(1),
             commits: Mutex::default(),
             expects_faults: AtomicBool::new(false),
+            is_cost_fixed: AtomicBool::new(false),
             stop: CancellationToken::new(),
         });
         let mut tasks = JoinSet::new();
@@ -109,6 +118,18 @@ impl Primary {
         }
     }
 
+    /// Goes on at as many steps a second as `other` aims at. A server that has several primaries
+    /// counts their records together, so its count cannot pace one.
+    pub fn keep_pace_with(&self, other: Pace) {
+        self.shared.is_cost_fixed.store(true, Relaxed);
+        self.shared.records.store(other.records, Relaxed);
+        self.shared.steps.store(other.steps, Relaxed);
+    }
+
+    pub fn pace(&self) -> Pace {
+        Pace { records: self.shared.records.load(Relaxed), steps: self.shared.steps.load(Relaxed) }
+    }
+
     /// From now on, writers reconnect when they lose their session.
     pub fn expect_faults(&self) {
         self.shared.expects_faults.store(true, Relaxed);
@@ -135,7 +156,7 @@ async fn pace(session: Session, shared: &Shared) -> Result<()> {
     let mut before = sample().await?;
     while pause().await.is_some() {
         let Some(now) = shared.stop.run_until_cancelled(sample()).await.transpose()? else { break };
-        if now.1 - before.1 >= STEPS_PER_ESTIMATE_MIN {
+        if now.1 - before.1 >= STEPS_PER_ESTIMATE_MIN && !shared.is_cost_fixed.load(Relaxed) {
             shared.records.fetch_add(now.0.saturating_sub(before.0), Relaxed);
             shared.steps.fetch_add(now.1 - before.1, Relaxed);
             before = now;
@@ -199,11 +220,12 @@ impl Writer {
                 break;
             }
             let step = choose_step(&shared.dataset, &mut random);
+            let began = Instant::now();
             if !shared.expects_faults.load(Relaxed) {
                 self.take_step(number, step).await?;
+                shared.history.record_time(began);
                 continue;
             }
-            let began = Instant::now();
             while !matches!(
                 timeout(SESSION_PATIENCE, self.take_step(number, step)).await,
                 Ok(Ok(()))

@@ -246,12 +246,12 @@ impl Server {
     }
 }
 
-async fn check_replication(url: &str) -> Result<()> {
+pub(super) async fn check_replication(url: &str) -> Result<()> {
     let session = Session::connect(url).await?;
     session.expect(IN_QUORUM, "2").await.context("count the synchronous standbys")
 }
 
-async fn synchronous_standbys(
+pub(super) async fn synchronous_standbys(
     primary: &StockPostgres,
     options: &StockOptions,
 ) -> Result<[StockPostgres; 2]> {

@@ -12,6 +12,7 @@ mod laggard;
 mod large;
 mod pages;
 mod pr_run;
+mod replica;
 mod start;
 
 use futures::future::LocalBoxFuture;
@@ -25,12 +26,18 @@ pub enum Benchmark {
     PrRun(pr_run::Options),
     /// Keep many pull-request runs going at once, to find the most an hour
     Peak(pr_run::peak::Options),
+    /// Run the same busy primaries directly, through forwarders, and on Postgres with standbys
+    Primaries(pr_run::primaries::Options),
     /// Fork and get a first answer, against a bare Postgres start
     Start(start::Options),
     /// Select and scan on a new compute, against a restarted Postgres
     Cold(cold::Options),
     /// Run pgbench, against Postgres alone and with synchronous standbys
     Commit(commit::Options),
+    /// Update random rows at 20,000 WAL records a second, and time how far a new replica lags
+    ///
+    /// The replica is cold only on a cluster with a second compute host, as `silt up --compute-hosts 2` has.
+    Replica(replica::Options),
     /// Read random pages from a page server, against a bare TCP server
     Pages(pages::Options),
     /// Ingest a log, against Postgres's crash recovery of the same bytes
@@ -73,9 +80,11 @@ impl Benchmark {
             match self {
                 Self::PrRun(options) => pr_run::run(cluster, options).await,
                 Self::Peak(options) => pr_run::peak::run(cluster, options).await,
+                Self::Primaries(options) => pr_run::primaries::run(cluster, options).await,
                 Self::Start(options) => start::run(cluster, options).await,
                 Self::Cold(options) => cold::run(cluster, options).await,
                 Self::Commit(options) => commit::run(cluster, options).await,
+                Self::Replica(options) => replica::run(cluster, options).await,
                 Self::Pages(options) => pages::run(cluster, options).await,
                 Self::Ingest(options) => ingest::run(cluster, options).await,
                 Self::Bulk(options) => bulk::run(cluster, options).await,

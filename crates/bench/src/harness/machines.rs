@@ -53,6 +53,16 @@ impl ProcessorTimes {
         }
     }
 
+    /// The share of all processors' time since `before` in which they did work.
+    pub fn busy_share_since(&self, before: &Self) -> f64 {
+        let sum = |times: &Self, is_counted: fn(&str) -> bool| {
+            let modes = times.0.values().flat_map(|group| MODES.iter().zip(group));
+            modes.filter(|(mode, _)| is_counted(mode)).map(|(_, time)| time).sum::<f64>()
+        };
+        let spent = |is_counted| sum(self, is_counted) - sum(before, is_counted);
+        spent(|mode| SHARES.iter().all(|it| it.1 != mode)) / spent(|_| true)
+    }
+
     /// Reports the shares of each group's time since `before` in which it did no work.
     pub fn report_since(&self, before: &Self, report: &mut Report) {
         for (group, now) in &self.0 {

@@ -8,7 +8,6 @@
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
-use etcd_client::Txn;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -16,12 +15,13 @@ use silt_base::waits::{self, On, Waits};
 use silt_base::{Error, Result};
 
 use super::member::{Committed, EtcdRevision, Member, Query, unavailable};
-use crate::Entry;
+use super::parts::Change;
+use crate::{Entry, Space};
 
 /// With fewer, a second opinion could not be had while one member is down.
 const MEMBERS_FOR_CONFIRMING_MIN: usize = 3;
 /// After this long without an answer, one more member is asked. A member that is a little faster
-/// than this keeps its place, and holds up every request.
+/// than this keeps its place, until [`Members::avoid_slow_members`] finds it.
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(250);
 /// How often a commit that has had no answer is checked on.
 const COMMIT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -31,7 +31,7 @@ const SILENCE_MAX: Duration = Duration::from_millis(500);
 /// Stays with the same members until one fails. Spreading requests over all of them would make a
 /// share of the requests wait for each member that is frozen.
 pub struct Members {
-    all: Vec<Member>,
+    pub(super) all: Vec<Member>,
     /// Indexes into `all`, in the order in which they are asked.
     order: Mutex<Vec<usize>>,
     /// The highest revision that an intact member is known to have reached.
@@ -114,6 +114,15 @@ impl Members {
         self.read(probe).await.map(|_| self.reached.load(Ordering::Relaxed))
     }
 
+    /// Of the members that answer. One that passes its quota stops the writes of all.
+    pub async fn fullest(&self, quota_bytes: u64) -> Result<(&Member, Space)> {
+        let asked = self.all.iter().map(async |it| Some((it, it.space(quota_bytes).await.ok()?)));
+        let answers = futures::future::join_all(asked).await.into_iter().flatten();
+        let least_room =
+            answers.min_by_key(|(_, space)| space.quota_bytes.saturating_sub(space.used_bytes));
+        least_room.ok_or_else(|| unavailable("no member tells its size"))
+    }
+
     /// What two members say of a past moment.
     pub async fn read_at(&self, query: Query, at: EtcdRevision) -> Result<Vec<Entry>> {
         self.conclude(self.poll(&Query { at: Some(at), ..query }, self.new_poll()).await, at)
@@ -126,7 +135,7 @@ impl Members {
     /// That member's reply, which nobody confirms, is shown to `learn` at once.
     pub async fn commit(
         &self,
-        request: Txn,
+        change: Change,
         probe: Query,
         written: Vec<Entry>,
         learn: impl FnOnce(&Committed),
@@ -139,7 +148,7 @@ impl Members {
         let commit = async {
             let revision = tokio::select! {
                 biased;
-                reply = self.all[member].commit(request) => reply.inspect(learn)?.revision,
+                reply = self.all[member].commit(change) => reply.inspect(learn)?.revision,
                 outcome = waits::uncounted(Box::pin(self.watch_commit(member, &probe, &written))) => {
                     // The commit and the read that showed it. A count must never read low.
                     waits::add(Waits::default().plus(2, On::Catalog));
@@ -233,7 +242,7 @@ impl Members {
         Ok(agreed)
     }
 
-    fn ask_last(&self, member: usize) {
+    pub(super) fn ask_last(&self, member: usize) {
         self.order.lock().sort_by_key(|other| *other == member);
     }
 }

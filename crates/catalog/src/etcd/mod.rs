@@ -1,9 +1,13 @@
 //! The catalog of a cluster on several machines.
 
+mod batches;
 mod member;
 mod members;
+mod parts;
 mod scan_range;
 mod seal;
+mod slow_members;
+mod upkeep;
 
 use std::time::Duration;
 
@@ -16,8 +20,11 @@ use tokio::sync::mpsc;
 
 use self::member::{Committed, Member, Query, REQUEST_TIMEOUT};
 use self::members::Members;
+use self::parts::Change;
 use self::scan_range::ScanRange;
 use self::seal::seal;
+pub use self::upkeep::{Space, Upkeep};
+use crate::leisure::{COMMIT_TICK, until_tick};
 use crate::{Commit, Entry, Revision, SNAPSHOT_PAGE, TRANSACTION_KEYS_MAX, abandoned};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -76,6 +83,10 @@ impl Etcd {
 
     pub fn can_confirm(&self) -> bool {
         self.members.can_confirm()
+    }
+
+    pub async fn avoid_slow_members(&self) {
+        self.members.avoid_slow_members(self.query("\0")).await;
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Entry>> {
@@ -154,6 +165,15 @@ impl Etcd {
             .when(Vec::from_iter(checks))
             .and_then(Vec::from_iter(writes.chain(refreshed.iter().map(get))))
             .or_else(Vec::from_iter(checked.iter().map(get)));
+        let values = commit.checks.iter().map(|(key, it)| (key, it.as_ref().map(|it| &it.value)));
+        let values = values.chain(commit.writes.iter().map(|(key, it)| (key, it.as_ref())));
+        let change = Change {
+            request,
+            compared: checked.iter().copied().cloned().collect(),
+            written: commit.writes.iter().map(|(key, _)| key.clone()).collect(),
+            operations: checked.len().max(commit.writes.len() + refreshed.len()),
+            bytes: values.map(|(key, value)| key.len() + value.map_or(0, Vec::len)).sum(),
+        };
         let learn = |reply: &Committed| {
             let keys = if reply.revision.is_some() { &refreshed } else { &checked };
             for (key, read) in keys.iter().zip(&reply.reads) {
@@ -170,7 +190,8 @@ impl Etcd {
             Some(Entry { key: key.clone(), value: value.clone()?, revision })
         };
         let (probe, written) = (self.query(key), Vec::from_iter(entry(key, value)));
-        let is_applied = self.members.commit(request, probe, written, learn).await?;
+        until_tick(COMMIT_TICK).await;
+        let is_applied = self.members.commit(change, probe, written, learn).await?;
         for (key, value) in commit.writes.iter().filter(|_| is_applied) {
             self.correct_guess(key, || entry(key, value));
         }

@@ -88,8 +88,8 @@ impl Repair<'_> {
     pub(super) async fn session(&self, database: Option<&[u8]>) -> Result<AdminSession> {
         let open = async {
             match database {
-                Some(name) => AdminSession::enter(name, self.sessions.connect_host()?).await,
-                None => AdminSession::open(|| self.sessions.connect_host()).await,
+                Some(name) => AdminSession::enter(name, self.sessions.connect_worker()?).await,
+                None => AdminSession::open(|| self.sessions.connect_worker()).await,
             }
         };
         timeout(LOGIN_TIMEOUT, open).await.map_err(|_| Error::unavailable("it is locked"))?

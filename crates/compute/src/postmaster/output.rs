@@ -121,6 +121,8 @@ fn explains_an_end(line: &str, is_servers: bool, is_ready: bool) -> bool {
     line.starts_with("PANIC:")
         || (is_servers && line.starts_with("LOG:") && line.contains(") was terminated by signal"))
         || (line.starts_with("FATAL:") && !is_ready)
+        // So the postmaster refuses settings that contradict each other.
+        || (is_servers && !is_ready && line.starts_with("postgres: "))
         // The FATAL that follows only says that the configuration has errors.
         || (is_servers && !is_ready && line.starts_with("LOG:") && line.contains(" parameter \""))
 }

@@ -15,7 +15,9 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{SendFlags, Shutdown};
 use silt_base::{Error, Result, waits};
-use silt_preload_protocol::{Connection, Encryption, NewSession, SESSIONS_MAX, monotonic_nanos};
+use silt_preload_protocol::{
+    Connection, Encryption, NewSession, SESSIONS_MAX, SessionSlot, monotonic_nanos,
+};
 use silt_tls_records::{Keys, Writer};
 use silt_wire::protocol::compute::{ClientInfo, TlsInfo};
 use tokio::io::AsyncWriteExt;
@@ -81,8 +83,12 @@ pub struct Session {
     owner: Owner,
     /// Its number among the [`Forwarded`].
     forwarded: Option<u64>,
+    /// Whether `pg_stat_activity` leaves it out.
+    is_hidden: bool,
     /// Whether a tenant's session is refused if its role is a superuser.
     pub is_app_ordinary: bool,
+    /// That of the passwords which it sets.
+    pub password_epoch: Option<u128>,
 }
 
 impl Sessions {
@@ -110,13 +116,43 @@ impl Sessions {
         if state.clients == 0 { state.last_closed.elapsed() } else { Duration::ZERO }
     }
 
+    /// How long no client has come, gone, sent anything or been sent anything.
+    pub fn quiet_for(&self) -> Duration {
+        self.quiet_in(&self.state.borrow())
+    }
+
+    fn quiet_in(&self, state: &State) -> Duration {
+        let now = monotonic_nanos();
+        let quiet = self.slots_of_clients(state).map(|slot| match slot.answered_at.load(Relaxed) {
+            0 => Duration::ZERO,
+            answered_at => Duration::from_nanos(now.saturating_sub(answered_at)),
+        });
+        quiet.fold(state.last_closed.elapsed(), Duration::min)
+    }
+
+    fn slots_of_clients<'a>(&'a self, state: &'a State) -> impl Iterator<Item = &'a SessionSlot> {
+        let slots = state.slots.iter().zip(&self.postmaster.control.sessions);
+        slots.filter(|(owner, _)| **owner == Some(Owner::Client)).map(|(_, slot)| &**slot)
+    }
+
+    /// Whether any client may be waiting for a notification.
+    pub fn is_any_listening(&self) -> bool {
+        self.slots_of_clients(&self.state.borrow()).any(|slot| slot.listens.load(Relaxed) != 0)
+    }
+
+    /// Like [`Self::close_if_idle`], but it ends sessions that have been quiet for `limit`.
+    pub fn close_if_quiet(&self, limit: Duration) {
+        let state = self.state.borrow();
+        if self.quiet_in(&state) >= limit {
+            self.closing.end(Error::unavailable("it was idle"));
+        }
+    }
+
     /// Whether Postgres is likely to be running a query, or to be sent the next at once.
     pub fn are_active(&self) -> bool {
         let lately = monotonic_nanos().saturating_sub(THINKING_TIME.as_nanos() as u64);
         let state = self.state.borrow();
-        state.slots.iter().zip(&self.postmaster.control.sessions).any(|(owner, slot)| {
-            *owner == Some(Owner::Client) && !(1..lately).contains(&slot.answered_at.load(Relaxed))
-        })
+        self.slots_of_clients(&state).any(|it| !(1..lately).contains(&it.answered_at.load(Relaxed)))
     }
 
     /// Closes the compute if it has been idle for `limit`. No session can begin in between.
@@ -144,10 +180,21 @@ impl Sessions {
         self.admit(Owner::Client)
     }
 
-    /// A new backend, for the host's own questions.
+    /// A new backend, for the host's own brief questions. Other sessions do not see it.
     pub fn connect_host(self: &Arc<Self>) -> Result<Backend> {
+        self.connect_host_as(true)
+    }
+
+    /// One for work that holds locks, and so should show in `pg_stat_activity`.
+    pub fn connect_worker(self: &Arc<Self>) -> Result<Backend> {
+        self.connect_host_as(false)
+    }
+
+    fn connect_host_as(self: &Arc<Self>, is_hidden: bool) -> Result<Backend> {
+        let mut session = self.admit(Owner::Host)?;
+        session.is_hidden = is_hidden;
         Ok(Backend {
-            socket: self.admit(Owner::Host)?.connect(false, None, drop, std::future::pending())?,
+            socket: session.connect(false, None, drop, std::future::pending())?,
             version: self.postmaster.version,
         })
     }
@@ -174,7 +221,9 @@ impl Sessions {
             slot: slot?,
             owner,
             forwarded: None,
+            is_hidden: false,
             is_app_ordinary: self.is_app_ordinary,
+            password_epoch: None,
         })
     }
 }
@@ -242,7 +291,10 @@ impl Session {
                 startup_packet,
                 has_tls: tls.is_some(),
                 is_tenants,
+                is_hidden: self.is_hidden,
+                is_forwarded: self.forwarded.is_some(),
                 refuses_superuser: is_tenants && self.is_app_ordinary,
+                password_epoch: self.password_epoch,
                 connection: info.map(connection),
             };
             postmaster.hand_over(&session, socket.as_fd(), theirs.as_fd()).await?;

@@ -86,11 +86,11 @@ impl Healer {
     pub(crate) async fn heal(&self, node: &Known) -> Result<bool> {
         let name = node.row.name;
         let is_out_of_time = node.row.is_draining && !self.nodes.roster().may_finish_runs(name);
-        let is_surely_down = node.is_down() && !self.nodes.roster().may_be_cut_off();
+        let stays_away = node.stays_away() && !self.nodes.roster().may_be_cut_off();
         let is_gone = node.health == Health::Gone && self.nodes.roster().is_lost(node);
         match node.row.role {
             Role::Acceptor => return self.replace_members(node).await,
-            Role::PageServer if is_surely_down || node.is_down() && node.row.is_draining => {
+            Role::PageServer if stays_away || node.is_down() && node.row.is_draining => {
                 self.move_shards(name).await?
             }
             Role::PageServer if node.is_draining() => self.drain_page_server(node).await?,
@@ -115,7 +115,10 @@ impl Healer {
         for &(tenant, shard) in &kept {
             let node = server.row.name;
             tracing::warn!(%node, %tenant, %shard, "a drain waits for the upload of a last copy");
-            self.shards.give_to(tenant, shard, node).await?;
+            // After a split it is the new shards' uploads that the old one waits for.
+            if self.shards.all(tenant).await?.contains(&shard) {
+                self.shards.give_to(tenant, shard, node).await?;
+            }
         }
         let kept = &kept;
         let drain = |owned: Owned| async move {

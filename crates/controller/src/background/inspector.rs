@@ -4,10 +4,10 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use silt_api::{Page, Scrub, Storage};
-use silt_base::{Error, ErrorKind, Key, Lsn, Result, Shard};
+use silt_base::{Error, ErrorKind, Key, Lsn, Result, Shard, TenantId};
 use silt_log_client::scrub::{Check, FOLDERS};
 use silt_objects::{
     Objects, classify, first_members_path, image_prefix, later_members_prefix, tenant_prefix,
@@ -16,6 +16,7 @@ use silt_objects::{
 use silt_wire::protocol::pages::ScrubReport;
 
 use super::LONG_CALL;
+use super::storage_size::add_size;
 use crate::cluster::{READ_HEAD_START, Shards};
 use crate::history::{History, Point};
 use crate::rollback::members_object;
@@ -34,11 +35,12 @@ pub struct Inspector {
 impl Inspector {
     pub async fn page(&self, point: &Point, key: Key) -> Result<Page> {
         let (tenant, lsn) = (&point.timeline.tenant, point.position);
-        let shard = Shard::of(key, tenant.shard_count);
+        let pick = |count| Shard::of(key, count);
         let ancestry = &self.history.ancestry(&point.timeline).await?;
-        let read = self.shards.ask_any(tenant.id, shard, READ_HEAD_START, |server| async move {
-            server.read(ancestry.subject(shard), lsn, vec![key], false).await
-        });
+        let read =
+            self.shards.ask_any(tenant.id, pick, READ_HEAD_START, |server, shard| async move {
+                server.read(ancestry.subject(shard), lsn, vec![key], false).await
+            });
         let page = read.await?.pages.pop().ok_or_else(|| Error::internal("an empty answer"))?;
         let key = silt_postgres::key::describe(key);
         let absent = || Error::not_found(format_args!("there is no page {key} at {lsn}"));
@@ -49,25 +51,27 @@ impl Inspector {
 
     pub async fn storage(&self, tenant: &Tenant) -> Result<Storage> {
         let import = tenant.owns_image.then(|| image_prefix(tenant.facts.image));
-        let prefixes = stream::iter(import.into_iter().chain([tenant_prefix(tenant.facts.id)]));
-        let objects =
-            prefixes.flat_map(|prefix| self.objects.list(Some(&prefix))).map_err(classify);
-        let add = |sum: Storage, object: object_store::ObjectMeta| async move {
-            Ok(Storage { objects: sum.objects + 1, bytes: sum.bytes + object.size })
-        };
-        objects.try_fold(Storage::default(), add).await
+        let mut total = Storage::default();
+        for prefix in import.into_iter().chain([tenant_prefix(tenant.facts.id)]) {
+            total = add_size(&self.objects, &prefix, total).await?;
+        }
+        Ok(total)
+    }
+
+    /// Like [`Self::storage`]. Of a tenant that has no timeline left, an import's image is left out.
+    pub async fn stored_bytes(&self, id: TenantId) -> Result<u64> {
+        if let Some(timeline) = self.rows.first(&Timeline::of(id)).await?
+            && let Some(tenant) = self.rows.tenant_until_purged(&timeline.tenant).await?
+        {
+            return Ok(self.storage(&tenant).await?.bytes);
+        }
+        Ok(add_size(&self.objects, &tenant_prefix(id), Storage::default()).await?.bytes)
     }
 
     pub async fn scrub(&self, tenant: &Tenant) -> Result<Scrub> {
         let mut total = Scrub::default();
         let image = silt_layers::scrub_image(&self.objects, tenant.facts.image).await;
-        let image = image.map(|found| ScrubReport {
-            objects: found.layers,
-            bytes: found.bytes,
-            problems: found.problems,
-            reaches: found.reaches,
-        });
-        add(&mut total, "the image", as_report(image)?);
+        add(&mut total, "the image", as_report(image.map(report_of))?);
 
         // A restored catalog does not know of all uploads.
         let folders = self.objects.list_with_delimiter(Some(&tenant_prefix(tenant.facts.id))).await;
@@ -85,8 +89,8 @@ impl Inspector {
         while let Some((timeline, log, reports)) = scrubs.try_next().await? {
             total.timelines += 1;
             add(&mut total, &format!("timeline {timeline}"), log);
-            for (number, report) in reports.into_iter().enumerate() {
-                add(&mut total, &format!("timeline {timeline}, shard {number}"), report);
+            for (part, report) in reports {
+                add(&mut total, &format!("timeline {timeline}, {part}"), report);
             }
         }
         Ok(total)
@@ -127,18 +131,32 @@ impl Inspector {
         &self,
         timeline: &Timeline,
         has_objects: bool,
-    ) -> Result<Vec<ScrubReport>> {
+    ) -> Result<Vec<(String, ScrubReport)>> {
         let uploads = self.history.uploads(timeline).await?;
         if !has_objects && uploads.shards.iter().all(|uploaded| *uploaded == timeline.start)
             || self.is_on_its_way_out(timeline).await?
         {
             return Ok(Vec::new());
         }
-        let shards = Shard::all(timeline.tenant.shard_count).zip(uploads.shards);
-        let scrubs = shards.map(|(shard, confirmed)| async move {
-            as_report(self.scrub_shard(timeline, shard, confirmed).await)
+        let (tenant, uploads) = (timeline.tenant.id, &uploads);
+        let shards = self.shards.all(tenant).await?;
+        let scrubs = shards.iter().map(|&shard| async move {
+            let report = as_report(self.scrub_shard(timeline, shard, uploads.of(shard)).await)?;
+            Result::<_>::Ok((format!("shard {}", shard.number), report))
         });
-        let reports = futures::future::try_join_all(scrubs).await?;
+        let mut reports = futures::future::try_join_all(Vec::from_iter(scrubs)).await?;
+        let count = shards[0].count;
+        if count > timeline.tenant.shard_count {
+            let found =
+                silt_layers::scrub_inherited(&self.objects, tenant, timeline.id, count).await;
+            reports.push(("from before a split".into(), as_report(found.map(report_of))?));
+        }
+        // An old shard's objects are deleted in time.
+        if reports.iter().any(|(_, it)| !it.problems.is_empty())
+            && self.shards.all(tenant).await? != shards
+        {
+            return Err(Error::unavailable("the tenant was split during the scrub"));
+        }
         Ok(if self.is_on_its_way_out(timeline).await? { Vec::new() } else { reports })
     }
 
@@ -156,16 +174,25 @@ impl Inspector {
         confirmed: Lsn,
     ) -> Result<ScrubReport> {
         let ancestry = &self.history.ancestry(timeline).await?;
-        let scrub =
-            self.shards.ask_any(timeline.tenant.id, shard, LONG_CALL, |server| async move {
+        let scrub = self.shards.ask_any(
+            timeline.tenant.id,
+            |_| shard,
+            LONG_CALL,
+            |server, _| async move {
                 server.with_timeout(LONG_CALL).scrub(ancestry.subject(shard)).await
-            });
+            },
+        );
         let mut report = scrub.await?;
         if confirmed > report.reaches.max(timeline.start) {
             report.problems.push(format!("the manifest that reaches {confirmed} is missing"));
         }
         Ok(report)
     }
+}
+
+fn report_of(found: silt_layers::Scrub) -> ScrubReport {
+    let silt_layers::Scrub { layers, bytes, problems, reaches } = found;
+    ScrubReport { objects: layers, bytes, problems, reaches }
 }
 
 /// What is missing or damaged is a finding. Any other failure is the scrub's own.

@@ -1,5 +1,6 @@
 //! The background work: uploads, cleanup, reclaiming, healing, and the queue of tasks.
 
+mod catalog_space;
 mod cleanup;
 mod gc_schedule;
 mod healing;
@@ -8,7 +9,9 @@ pub mod queue;
 mod reclaim;
 mod rescue;
 mod running;
+mod split;
 mod storage_limit;
+mod storage_size;
 mod uploads;
 mod worker;
 mod zones;
@@ -17,6 +20,7 @@ use std::time::Duration;
 
 use silt_base::{Error, Result};
 
+pub use catalog_space::keep_catalog_from_filling;
 pub use cleanup::Cleaner;
 pub use gc_schedule::GcSchedule;
 pub use healing::Healer;
@@ -24,6 +28,7 @@ pub use inspector::Inspector;
 pub use reclaim::Reclaimer;
 pub use rescue::Rescuer;
 pub use running::Running;
+pub use split::{SplitSchedule, Splitter};
 pub use storage_limit::StorageLimits;
 pub use uploads::Uploader;
 pub use worker::Worker;

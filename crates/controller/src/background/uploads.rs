@@ -5,16 +5,18 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use silt_api::Timestamp;
 use silt_base::{Error, FairShare, Generation, Lsn, NodeName, Place, Result, Shard, TenantId};
 use silt_log_client::archive;
 use silt_objects::Objects;
-use silt_wire::protocol::control::{LogAdvice, LogReport};
+use silt_wire::protocol::control::{LogAdvice, LogReport, Upload};
 
 use super::storage_limit::is_check_due;
-use super::{GcSchedule, LONG_CALL, Running, within};
+use super::{GcSchedule, LONG_CALL, Running, SplitSchedule, within};
 use crate::cluster::Shards;
+use crate::computes::Computes;
 use crate::history::{History, window};
 use crate::rows::{
     Announcement, DeletionHold, Key, LostEdition, Owners, Rows, Tenant, Timeline, TimelineRef,
@@ -28,17 +30,23 @@ const UPLOADS_AT_ONCE: usize = 128;
 const UPLOADS_PER_TENANT: usize = 32;
 /// The page server goes on with the upload after that, and a later report asks for it again.
 const UPLOAD_DEADLINE: Duration = Duration::from_secs(600);
+/// Timelines share these by their ids, and so seldom with another that is being uploaded.
+const CONFIRMATION_TURNS: usize = 1024;
 
 /// The uploads that acceptors' reports have started.
 pub struct Places {
     timelines: Mutex<Running<TimelineRef, TenantId>>,
     servers: FairShare<NodeName>,
+    /// All shards of a timeline confirm at about the same moment, and in one row. Without turns, each
+    /// commit would have all the others run again.
+    confirming: Vec<tokio::sync::Mutex<()>>,
 }
 
 impl Default for Places {
     fn default() -> Self {
         let timelines = Mutex::new(Running::new(UPLOADS_AT_ONCE, UPLOADS_PER_TENANT));
-        Self { timelines, servers: FairShare::new(UPLOADS_AT_ONCE) }
+        let confirming = (0..CONFIRMATION_TURNS).map(|_| Default::default()).collect();
+        Self { timelines, servers: FairShare::new(UPLOADS_AT_ONCE), confirming }
     }
 }
 
@@ -60,8 +68,10 @@ pub struct Uploader {
     pub rows: Rows,
     pub shards: Arc<Shards>,
     pub history: Arc<History>,
+    pub computes: Arc<Computes>,
     pub objects: Objects,
     pub gc_schedule: GcSchedule,
+    pub split_schedule: SplitSchedule,
     pub places: Places,
 }
 
@@ -73,11 +83,17 @@ impl Uploader {
         let Some((timeline, membership)) = timeline.zip(membership) else {
             return Ok(LogAdvice::Unknown);
         };
-        let uploaded = self.history.uploads(&timeline).await?.everywhere();
+        let start = timeline.start;
+        let uploads = self.history.uploads(&timeline).await?;
+        let (mut uploaded, needed_from) =
+            (uploads.everywhere(), uploads.needed_by_slots(&timeline));
         if report.wants_upload && report.flushed > uploaded {
             self.upload_in_background(timeline, report.committed);
         }
-        Ok(LogAdvice::Keep { uploaded, membership })
+        if uploaded > report.trimmed.max(start) {
+            uploaded = uploaded.min(self.computes.wal_needed_by_replica(reference.id).await?);
+        }
+        Ok(LogAdvice::Keep { uploaded, membership, needed_from })
     }
 
     fn upload_in_background(self: &Arc<Self>, timeline: Timeline, committed: Lsn) {
@@ -121,8 +137,8 @@ impl Uploader {
             return Ok(before.everywhere());
         }
         let ancestry = &self.history.ancestry(timeline).await?;
-        let shards = Shard::all(timeline.tenant.shard_count);
-        let behind = shards.filter(|shard| before.shards[usize::from(shard.number)] < through);
+        let shards = self.shards.all(tenant).await?;
+        let behind = shards.into_iter().filter(|shard| before.of(*shard) < through);
         let uploads = behind.map(|shard| {
             let place = places.get(usize::from(shard.number)).cloned();
             self.shards.ask_owner(tenant, shard, move |owner| async move {
@@ -134,9 +150,10 @@ impl Uploader {
         drop(places);
         // One shard's failure must not cut short the wait for the others, or they are asked twice.
         futures::future::join_all(uploads).await.into_iter().try_for_each(|done| done.map(drop))?;
-        let uploaded = self.history.uploads(timeline).await?.everywhere();
-        archive::discard_before(&self.objects, tenant, timeline.id, uploaded).await?;
-        Ok(uploaded)
+        let uploads = self.history.uploads(timeline).await?;
+        let needed_from = uploads.archive_needed_from(timeline);
+        archive::discard_before(&self.objects, tenant, timeline.id, needed_from).await?;
+        Ok(uploads.everywhere())
     }
 
     /// Records an upload, in the transaction that finds its generation to be the newest. Returns
@@ -148,8 +165,11 @@ impl Uploader {
         reference: TimelineRef,
         shard: Shard,
         generation: Generation,
-        uploaded: Lsn,
+        upload: impl Into<Upload>,
     ) -> Result<Lsn> {
+        let Upload { reaches: uploaded, wal_needed_from, .. } = upload.into();
+        let turn = &self.places.confirming[reference.id.0 as usize % CONFIRMATION_TURNS];
+        let _turn = OptionFuture::from((uploaded > Lsn::ZERO).then(|| turn.lock())).await;
         let confirm = self.rows.transact(|transaction| async move {
             let timeline = match transaction.get(&Timeline::at(reference)).await? {
                 Some(timeline) if self.history.is_unreachable(&timeline).await? => {
@@ -175,12 +195,20 @@ impl Uploader {
                 let announcement = Some(Announcement::Made);
                 transaction.put(&Timeline { announcement, ..timeline.clone() });
             }
-            let stored = transaction.get(&Uploads::at(reference.id)).await?;
+            // A question alone must not conflict with the siblings' uploads. The answer only rises.
+            let stored = match uploaded {
+                Lsn::ZERO => self.rows.get(&Uploads::at(reference.id)).await?,
+                _ => transaction.get(&Uploads::at(reference.id)).await?,
+            };
             let mut uploads = stored.unwrap_or_else(|| Uploads::none(&timeline));
             uploads.aged = uploads.aged.or(Some(uploads.latest()));
+            uploads.split(shard.count);
             let furthest = &mut uploads.shards[usize::from(shard.number)];
             if uploaded > *furthest {
                 *furthest = uploaded;
+                if shard.number == 0 {
+                    uploads.wal_needed_from = wal_needed_from;
+                }
                 uploads.advanced_at =
                     Timestamp::now().max(self.history.clocks.correction().unwrap_or_default());
                 transaction.put(&uploads);
@@ -199,10 +227,15 @@ impl Uploader {
         if bytes > 0
             && let Some(timeline) = self.rows.get(&Timeline::at(reference)).await?
             && let Some(tenant) = self.rows.get(&Tenant::at(&timeline.tenant.name)).await?
-            && is_check_due(&tenant, bytes)
         {
-            let check = Work::CheckStorage(tenant.facts).now();
-            self.rows.write(|transaction| transaction.put(&check)).await?;
+            let for_shards = self.split_schedule.is_check_due(&tenant, bytes);
+            let for_limit =
+                is_check_due(&tenant, bytes).then_some(Work::CheckStorage(tenant.facts));
+            for check in
+                for_limit.into_iter().chain(for_shards.then_some(Work::CheckShards(reference)))
+            {
+                self.rows.write(|transaction| transaction.put(&check.now())).await?;
+            }
         }
         Ok(())
     }

@@ -7,14 +7,17 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use silt_api::Timestamp;
 use silt_base::Result;
+use silt_catalog::at_leisure;
+use silt_wire::Meter;
 
-use super::{Cleaner, LONG_CALL, Reclaimer, Running, StorageLimits, queue, within};
+use super::{Cleaner, LONG_CALL, Reclaimer, Running, Splitter, StorageLimits, queue, within};
 use crate::audit_log::{ARCHIVE_AFTER, AuditLog};
 use crate::bootstrap::Bootstrap;
 use crate::branches::Branches;
 use crate::cluster::{Memberships, Nodes};
 use crate::rows::{Group, Key, Lane, RECEIPTS_KEPT_FOR, Receipt, Row, Rows, Task, Work};
 use crate::tenants::Tenants;
+use crate::tokens;
 use crate::transfers::Leases;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -23,6 +26,8 @@ const PAUSE_PER_LOOK: u32 = 8;
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 /// One outage holds up all tasks of a kind, so each kind has places of its own.
 const QUICK_TASKS_PER_KIND: usize = 64;
+/// With more tasks than this under way, there is a backlog, and new ones hurry.
+const TASKS_AT_LEISURE_MAX: usize = QUICK_TASKS_PER_KIND * 3 / 4;
 /// Every task can be cut short at any point, and is then run again.
 const QUICK_TASK_DEADLINE: Duration = Duration::from_secs(600);
 const SLOW_TASKS_AT_ONCE: usize = 16;
@@ -44,7 +49,9 @@ pub struct Worker {
     pub leases: Leases,
     pub reclaimer: Reclaimer,
     pub storage_limits: StorageLimits,
+    pub splitter: Arc<Splitter>,
     pub audit_log: AuditLog,
+    pub meter: Arc<Meter>,
 }
 
 impl Worker {
@@ -65,7 +72,13 @@ impl Worker {
             if self.nodes.is_leader() && self.bootstrap.is_laid() {
                 for task in queue::take_due(&self.rows, lane, &mut running).await {
                     let (name, worker) = (task.work.to_string(), self.clone());
-                    let attempt = tokio::spawn(async move { worker.attempt(task).await });
+                    let may_wait =
+                        task.work.ends_a_run() && running.count() <= TASKS_AT_LEISURE_MAX;
+                    let attempt = async move { worker.attempt(task).await };
+                    let attempt = match may_wait {
+                        true => tokio::spawn(at_leisure(attempt)),
+                        false => tokio::spawn(attempt),
+                    };
                     tasks.push(async move { (attempt.await, name).1 });
                 }
             }
@@ -91,6 +104,9 @@ impl Worker {
         if queue::attempt(&self.rows, &task, perform).await.is_err() {
             tokio::time::sleep(queue::RETRY_PAUSE_MIN).await;
         }
+        if let Some(tenant) = task.work.tenant().filter(|_| task.work.may_free_space()) {
+            self.meter.touch(tenant);
+        }
     }
 
     async fn perform(&self, work: &Work) -> Result<()> {
@@ -108,6 +124,9 @@ impl Worker {
             Work::TellProtection { tenant, branch } => {
                 self.branches.tell_protection(*tenant, branch).await
             }
+            Work::TellOptions(tenant, branch) => {
+                self.branches.tell_options(tenant, branch.as_deref()).await
+            }
             Work::FinishMove(timeline) => self.memberships.finish_move(*timeline).await,
             Work::ReclaimTenant(tenant) => self.reclaimer.reclaim_tenant(tenant).await,
             Work::Reclaim(timeline) => self.reclaimer.reclaim(*timeline).await,
@@ -119,6 +138,12 @@ impl Worker {
                 self.branches.purge_if_due(*tenant, branch, *id).await
             }
             Work::PurgeTenant(facts) => self.tenants.purge(facts).await,
+            Work::ForgetToken(id) => tokens::forget_if_expired(&self.rows, *id).await,
+            Work::CheckShards(timeline) => Box::pin(self.splitter.split_if_grown(*timeline)).await,
+            Work::FinishSplit(tenant) => {
+                let finished = Box::pin(self.splitter.finish(*tenant)).await;
+                finished.inspect(|()| tracing::info!(%tenant, "finished a split"))
+            }
             Work::CheckStorage(facts) => self.storage_limits.check(facts).await,
         }
     }

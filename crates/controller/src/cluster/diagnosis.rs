@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use silt_base::NodeName;
 use silt_wire::Role;
-use silt_wire::health::{Check, Severity, Symptom};
+use silt_wire::health::{Check, DISTANT_FROM, FLUSHES_COUNTED, SLOW_FLUSH, Severity, Symptom};
 
 use super::known::{Known, Verdict};
 
@@ -43,6 +43,17 @@ pub fn findings(nodes: &Nodes) -> BTreeMap<NodeName, Verdict> {
         }
         if let Some(&severity) = unreachable.get(&name).filter(|_| node.is_steady()) {
             add(name, Verdict::new(severity, "most nodes that need it cannot reach it"));
+        }
+        if is_distant_alone(node, nodes) {
+            let reason =
+                format_args!("its round trips to most controllers take over {DISTANT_FROM:?}");
+            add(name, Verdict::new(Severity::Degraded, reason));
+        }
+        if node.status.slow_flushes >= FLUSHES_COUNTED - 1
+            && holds_for_half_of_peers(node, nodes, |peer| peer.status.slow_flushes == 0)
+        {
+            let reason = format_args!("its disk takes over {SLOW_FLUSH:?} to flush a block");
+            add(name, Verdict::new(Severity::Degraded, reason));
         }
         let (failed_starts, since_last) = node.failed_starts;
         if failed_starts >= FAILED_STARTS_MAX && since_last < FAILED_STARTS_COUNT_FOR {
@@ -97,6 +108,22 @@ pub fn is_missed_by_most(nodes: &Nodes, target: &Known, time: Duration) -> bool 
     };
     let role = target.row.role;
     2 * observers(nodes, role).filter(missing).count() > observers(nodes, role).count()
+}
+
+/// A quorum never waits for one distant acceptor, and a timeline without it would span fewer zones.
+fn is_distant_alone(node: &Known, nodes: &Nodes) -> bool {
+    node.status.is_distant
+        && node.row.role != Role::Acceptor
+        && holds_for_half_of_peers(node, nodes, |peer| !peer.status.is_distant)
+}
+
+/// Slowness that most nodes of a role share is how the cluster was built, and no finding.
+fn holds_for_half_of_peers(node: &Known, nodes: &Nodes, is_quick: impl Fn(&Known) -> bool) -> bool {
+    let peers = nodes.values().filter(|peer| {
+        peer.row.role == node.row.role && peer.row.name != node.row.name && peer.is_heard()
+    });
+    let (quick, slow): (Vec<_>, Vec<_>) = peers.partition(|peer| is_quick(peer));
+    quick.len() >= slow.len().max(1)
 }
 
 fn observers(nodes: &Nodes, of: Role) -> impl Iterator<Item = &Known> {

@@ -54,9 +54,8 @@ impl Shards {
             if !held.is_active() && !server.row.is_draining {
                 continue;
             }
-            let mut siblings = Vec::from_iter(owners.iter().map(|owner| owner.node));
-            siblings.remove(number);
-            let next = placement::successor(&self.nodes.roster(), tenant, owner, &siblings);
+            let nodes = Vec::from_iter(owners.iter().map(|owner| owner.node));
+            let next = placement::successor(&self.nodes.roster(), tenant, &nodes, number);
             let next = next.ok_or_else(|| Error::unavailable("no other page server is up"))?;
             // One that has no room still takes the shard, and reads from object storage.
             self.nodes

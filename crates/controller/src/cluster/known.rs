@@ -19,6 +19,8 @@ pub(super) const PROMPT_WITHIN: Duration = Duration::from_millis(1250);
 const STEADY_AFTER: Duration = Duration::from_secs(5);
 /// How long a host is broken before its runs are given up.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(15);
+/// How long a page server is away before the shards of sleeping tenants leave it too.
+const RETURN_PATIENCE: Duration = Duration::from_secs(60);
 
 /// How fit a node is for work, the fittest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +76,8 @@ pub struct Known {
     pub(super) silence: Duration,
     /// Whether it has left a ping of this controller's unanswered since its last heartbeat.
     pub(super) has_missed_ping: bool,
+    /// Since when this controller's pings to it have all been slow because of the network.
+    pub(super) distant_since: Option<Instant>,
     /// How long it has been silent or broken, while this controller was not cut off itself.
     pub(super) absence: Duration,
     pub(super) draining_for: Duration,
@@ -102,6 +106,7 @@ impl Known {
             is_serving: None,
             silence: Duration::ZERO,
             has_missed_ping: false,
+            distant_since: None,
             absence: Duration::ZERO,
             draining_for: Duration::ZERO,
             prompt_for: Duration::ZERO,
@@ -140,6 +145,16 @@ impl Known {
 
     pub fn is_broken(&self) -> bool {
         self.verdict().is_some_and(|verdict| verdict.severity == Severity::Broken)
+    }
+
+    /// Whether it has been taken out while its network is slow.
+    pub fn is_out_of_the_way(&self) -> bool {
+        self.status.is_distant && self.health == Health::Degraded
+    }
+
+    /// Whether it has been down for longer than a restart takes.
+    pub fn stays_away(&self) -> bool {
+        self.health == Health::Gone || self.is_down() && self.absence >= RETURN_PATIENCE
     }
 
     /// Whether its pings to `peer` go unanswered.

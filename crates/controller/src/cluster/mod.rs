@@ -22,6 +22,7 @@ mod residency;
 pub mod roster;
 mod shards;
 mod skew;
+mod splits;
 mod stand_ins;
 
 pub use clocks::Clocks;

@@ -64,11 +64,13 @@ impl Nodes {
         self.me
     }
 
-    /// Whether this controller hears and reaches its share of the nodes.
+    /// Whether this controller hears and reaches its share of the nodes, and is as near as the others.
     pub fn is_well_connected(&self) -> bool {
         let roster = self.roster();
         roster.hears_its_share()
-            && !roster.get(self.me).is_some_and(|me| roster.reaches_fewer_hosts(me))
+            && !roster
+                .get(self.me)
+                .is_some_and(|me| me.is_out_of_the_way() || roster.reaches_fewer_hosts(me))
     }
 
     pub fn is_reached_by_another_controller(&self, host: NodeName) -> bool {
@@ -125,9 +127,13 @@ impl Nodes {
     }
 
     pub fn directory_news(&self, known_digest: Option<u32>) -> Option<DirectoryNews> {
-        let nodes = Vec::from_iter(self.roster().all().map(|known| entry(&known.row)));
-        let digest = checksum(&postcard::to_stdvec(&nodes).expect("plain data"));
-        (known_digest != Some(digest)).then_some(DirectoryNews { digest, nodes })
+        let roster = self.roster();
+        let nodes = Vec::from_iter(roster.all().map(|known| entry(&known.row)));
+        let zone = |known: &Known| Some((known.row.name, known.row.zone.clone()?));
+        let zones = BTreeMap::from_iter(roster.of(Role::Acceptor).filter_map(zone));
+        drop(roster);
+        let digest = checksum(&postcard::to_stdvec(&(&nodes, &zones)).expect("plain data"));
+        (known_digest != Some(digest)).then_some(DirectoryNews { digest, nodes, zones })
     }
 
     /// Runs a call to `node`, and gives up once the node is down rather than wait for a timeout.

@@ -1,13 +1,14 @@
-//! Finds out within half a second that a node does not answer, where heartbeats take two or three.
+//! Finds out within half a second that a node does not answer or has become distant, where
+//! heartbeats take two or three.
 //!
 //! A missed ping only steers new work to other nodes, until the next heartbeat. It ends nothing, so
 //! a node that was merely starved loses nothing by it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::OptionFuture;
 use silt_base::{NodeName, TenantId, waits};
-use silt_wire::health::read_clock;
+use silt_wire::health::{is_distant, read_clock};
 use tokio::time::sleep;
 
 use super::{Nodes, hosts};
@@ -15,14 +16,24 @@ use super::{Nodes, hosts};
 const PING_PATIENCE: Duration = Duration::from_millis(500);
 /// Most calls are over by then, and have cost no ping.
 const PING_AFTER: Duration = Duration::from_millis(100);
+/// By then heartbeats have told whether a distant node is the exception.
+const DISTANCE_IS_NEWS_FOR: Duration = Duration::from_secs(2);
 
 impl Nodes {
-    /// Pings `node`, unless it is overdue already.
+    /// Pings `node`, unless it is overdue already. An answer does not count if the network has just
+    /// begun to delay it.
     pub async fn answers(&self, node: NodeName) -> bool {
-        let role = self.roster().get(node).filter(|it| !it.is_overdue()).map(|it| it.row.role);
-        let Some(role) = role else { return false };
-        let answer = read_clock(&self.dialer, node, role, PING_PATIENCE).await;
-        answer.inspect_err(|_| self.roster().note_missed_ping(node)).is_ok()
+        let row = self.roster().get(node).filter(|it| !it.is_overdue()).map(|it| it.row.clone());
+        let (Some(row), began) = (row, Instant::now()) else { return false };
+        let answers = read_clock(&self.dialer, node, row.role, PING_PATIENCE).await.is_ok() && {
+            let is_distant = is_distant(&row.address, began.elapsed()).await;
+            let lasted = self.roster().note_distance(node, is_distant);
+            lasted.is_none_or(|it| it >= DISTANCE_IS_NEWS_FOR)
+        };
+        if !answers {
+            self.roster().note_missed_ping(node);
+        }
+        answers
     }
 
     /// Pings the host of a new fork, and the gateway that its URL would name first. Says whether

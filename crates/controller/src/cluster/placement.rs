@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use silt_base::{Error, Member, Membership, NodeName, Result, TenantId};
 use silt_consensus::reconfiguration::{self, Fleet, Liveness, NodeView};
 use silt_wire::Role;
+use silt_wire::protocol::pages::Routes;
 
 use super::balance;
 use super::roster::{Health, Known, Roster};
@@ -193,14 +194,14 @@ pub fn owner(roster: &Roster, siblings: &[NodeName]) -> Option<NodeName> {
     best.map(|node| node.row.name)
 }
 
-/// Where a shard must go at once, because its owner is down.
+/// Where shard `number` must go at once, because its owner is down or distant. `owners` has one for each shard.
 pub fn rescuer(
     roster: &Roster,
     tenant: TenantId,
-    current: Owner,
-    siblings: &[NodeName],
+    owners: &[NodeName],
+    number: usize,
 ) -> Option<NodeName> {
-    roster.is_down(current.node).then(|| successor(roster, tenant, current, siblings))?
+    roster.gives_up_shards(owners[number]).then(|| successor(roster, tenant, owners, number))?
 }
 
 /// The next owner of a shard. That is its standby if possible, which computes turn to by themselves,
@@ -208,14 +209,25 @@ pub fn rescuer(
 pub fn successor(
     roster: &Roster,
     tenant: TenantId,
-    current: Owner,
-    siblings: &[NodeName],
+    owners: &[NodeName],
+    number: usize,
 ) -> Option<NodeName> {
     let is_fit = |name: &NodeName| {
         roster.get(*name).is_some_and(|node| node.health == Health::Up && node.takes_work())
     };
-    let standby = route(roster, tenant, current.node).get(1).copied();
-    standby.filter(is_fit).or_else(|| owner(roster, siblings))
+    let standby = routes(roster, tenant, owners)[number].get(1).copied();
+    let siblings = [&owners[..number], &owners[number + 1..]].concat();
+    standby.filter(is_fit).or_else(|| owner(roster, &siblings))
+}
+
+/// The owners after a split into `count` shards. Each of the `present` keeps the shard with its
+/// number, since it has those layers on its disk.
+pub fn owners_after_split(roster: &Roster, present: &[NodeName], count: u8) -> Vec<NodeName> {
+    let mut owners = present.to_vec();
+    for predecessor in present.iter().cycle().take(usize::from(count) - present.len()) {
+        owners.push(owner(roster, &owners).unwrap_or(*predecessor));
+    }
+    owners
 }
 
 /// Where a shard would go to even out load. It goes only to a server that joined after it was
@@ -231,10 +243,23 @@ pub fn reliever(roster: &Roster, current: Owner, siblings: &[NodeName]) -> Optio
     (load / 2 >= lightest.load().saturating_add(IMBALANCE_MIN / 2)).then_some(lightest.row.name)
 }
 
-/// The owner, then those to ask while it is silent. Every controller picks the same ones, so that
+/// For each shard the owner, then those to ask while it is silent. Every controller picks the same ones, so that
 /// few caches fill, and different ones for different tenants, so that a failure is spread.
 /// They are in other zones where they can be, or losing one zone would leave a reader nobody to ask.
-pub fn route(roster: &Roster, tenant: TenantId, owner: NodeName) -> Vec<NodeName> {
+///
+/// The second of each route is the server that would have the fewest of the tenant's shards if that
+/// owner failed. So its shards go to different servers, also when they move one by one.
+pub fn routes(roster: &Roster, tenant: TenantId, owners: &[NodeName]) -> Routes {
+    let mut routes = Routes::new();
+    for &owner in owners {
+        let standbys = routes.iter().filter(|it| it[0] == owner).filter_map(|it| it.get(1));
+        let taken = Vec::from_iter(owners.iter().chain(standbys).copied());
+        routes.push(route(roster, tenant, owner, &taken));
+    }
+    routes
+}
+
+fn route(roster: &Roster, tenant: TenantId, owner: NodeName, taken: &[NodeName]) -> Vec<NodeName> {
     let mut route = vec![owner];
     let zone_of = |name| roster.get(name).and_then(|node| node.row.zone.as_ref());
     let mut zones = Vec::from_iter(zone_of(owner));
@@ -242,7 +267,8 @@ pub fn route(roster: &Roster, tenant: TenantId, owner: NodeName) -> Vec<NodeName
         let others = roster.of(Role::PageServer).filter(|node| !route.contains(&node.row.name));
         let Some(next) = others.min_by_key(|node| {
             let is_zone_taken = node.row.zone.as_ref().is_some_and(|zone| zones.contains(&zone));
-            (!node.takes_work(), is_zone_taken, node.rank_for(tenant.0))
+            let crowd = count_of(node.row.name, taken);
+            (!node.takes_work(), is_zone_taken, crowd, node.rank_for(tenant.0))
         }) else {
             break;
         };

@@ -24,7 +24,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// A busy primary's latest upload is often still on its way, so a copy may lack one part in this many.
 const MISSING_DIVISOR: u64 = 100;
-/// A download that fetches nothing for this long is given up.
+/// A download that fetches nothing for this long is begun again. It may have ended at a failure, or
+/// before a merge took a layer off the disk that is still on the copy's list.
+const RENEW_AFTER: Duration = Duration::from_secs(2);
+/// One that fetches nothing for this long is given up.
 const STALL_MAX: Duration = Duration::from_secs(60);
 
 pub struct Residency {
@@ -61,8 +64,8 @@ impl Residency {
         at: Lsn,
         standby_interval: Duration,
     ) -> Result<()> {
-        let shards = Shard::all(lineage.shard_count).zip(routes).map(|(shard, route)| async move {
-            let held = self.warm_on(route[0], lineage, shard.number, at).await?;
+        let shards = Shard::all(routes.len() as u8).zip(routes).map(|(shard, route)| async move {
+            let held = self.warm_on(route[0], lineage, shard, at).await?;
             let Some(&standby) = route.get(1).filter(|_| held.bytes >= self.standby_from) else {
                 return Ok(());
             };
@@ -110,9 +113,19 @@ impl Residency {
         if !copy.is_resident || copy.bytes_on_disk < copy.bytes - copy.bytes / MISSING_DIVISOR {
             return Ok(false);
         }
-        let subject = Subject { lineage: Some(fork.clone()), shard: shard.number };
-        let (server, at) = (self.server(node, OPEN_TIMEOUT), fork.timeline.start);
-        Ok(server.ingest(subject, at, CATCH_UP_TIMEOUT).await? >= at)
+        self.follow(node, fork, shard, fork.timeline.start).await
+    }
+
+    /// Has `node` ingest the WAL as a reader. Says whether it soon gets as far as `at`.
+    pub async fn follow(
+        &self,
+        node: NodeName,
+        lineage: &Arc<Lineage>,
+        shard: Shard,
+        at: Lsn,
+    ) -> Result<bool> {
+        let subject = Subject::new(Some(lineage.clone()), lineage.shard_count, shard);
+        Ok(self.server(node, OPEN_TIMEOUT).ingest(subject, at, CATCH_UP_TIMEOUT).await? >= at)
     }
 
     /// Has `node` open what is read at `at`, and begin to download it.
@@ -120,10 +133,10 @@ impl Residency {
         &self,
         node: NodeName,
         lineage: &Arc<Lineage>,
-        shard: u8,
+        shard: Shard,
         at: Lsn,
     ) -> Result<ShardResidency> {
-        let subject = Subject { lineage: Some(lineage.clone()), shard };
+        let subject = Subject::new(Some(lineage.clone()), lineage.shard_count, shard);
         self.server(node, OPEN_TIMEOUT).warm(subject, at).await
     }
 
@@ -191,8 +204,9 @@ impl Residency {
         held: &ShardResidency,
     ) -> Result<ShardResidency> {
         let server = self.server(node, OPEN_TIMEOUT);
-        let mut copy = server.mirror(tenant, shard, held.timelines.clone(), held.image).await?;
-        let mut progress = (copy.bytes_on_disk, Instant::now());
+        let mirror = || server.mirror(tenant, shard, held.timelines.clone(), held.image);
+        let mut copy = mirror().await?;
+        let (mut progress, mut renewed) = ((copy.bytes_on_disk, Instant::now()), Instant::now());
         while copy.is_downloading() {
             if copy.bytes_on_disk > progress.0 {
                 progress = (copy.bytes_on_disk, Instant::now());
@@ -200,7 +214,11 @@ impl Residency {
                 return Err(Error::unavailable(format_args!("{node} has stopped downloading")));
             }
             tokio::time::sleep(POLL_INTERVAL).await;
-            copy = server.residency(tenant, shard).await?;
+            if renewed.max(progress.1).elapsed() < RENEW_AFTER {
+                copy = server.residency(tenant, shard).await?;
+            } else {
+                (copy, renewed) = (mirror().await?, Instant::now());
+            }
         }
         Ok(copy)
     }

@@ -64,6 +64,11 @@ impl Roster {
         self.get(name).is_none_or(Known::is_down)
     }
 
+    /// Whether a page server's shards go to others as soon as they are needed.
+    pub fn gives_up_shards(&self, name: NodeName) -> bool {
+        self.get(name).is_none_or(|it| it.is_down() || it.is_out_of_the_way())
+    }
+
     /// Why a suspect acceptor does not count for some timelines, and the ways out.
     pub fn explain_wait(&self, acceptor: &Known) -> Option<String> {
         let describe = |&peer: &Member| match self.get(peer.node).and_then(|it| it.row.member()) {
@@ -225,6 +230,13 @@ impl Roster {
 
     pub fn note_missed_ping(&mut self, name: NodeName) {
         self.nodes.entry(name).and_modify(|node| node.has_missed_ping = true);
+    }
+
+    /// Returns for how long the node has been distant, if it is.
+    pub fn note_distance(&mut self, name: NodeName, is_distant: bool) -> Option<Duration> {
+        let since = &mut self.nodes.get_mut(&name)?.distant_since;
+        *since = is_distant.then(|| since.unwrap_or_else(Instant::now));
+        since.map(|it| it.elapsed())
     }
 
     pub fn note_absences(&mut self, now: Timestamp) {

@@ -26,7 +26,8 @@ pub fn routes() -> Router<Shared> {
         "dom.js",
         "main.js",
         "nodes.js",
-        "tenants.js"
+        "tenants.js",
+        "usage.js"
     );
     page.into_iter().chain(scripts).fold(Router::new(), |router, (path, kind, text)| {
         let headers =

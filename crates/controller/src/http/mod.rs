@@ -12,14 +12,17 @@ mod drain;
 mod extract;
 mod held_logs;
 mod nodes;
+mod openapi;
 mod parameters;
 mod replace;
+mod reports;
 mod rescue;
 mod storage;
 mod tenants;
 mod tokens;
 mod transfers;
 mod upgrade;
+mod usage;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -34,11 +37,6 @@ use axum::{Json, Router};
 use silt_api::{Failure, List, ListQuery};
 use silt_base::{Error, ErrorKind, waits};
 use tracing::Instrument;
-use utoipa::openapi::request_body::RequestBody;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
-use utoipa::openapi::{
-    Components, ContentBuilder, Info, OpenApi, Ref, RefOr, Required, ResponseBuilder, Schema,
-};
 use utoipa_axum::router::OpenApiRouter;
 
 pub use self::drain::OpenRequests;
@@ -105,11 +103,13 @@ pub fn router(controller: Shared) -> Router {
         .merge(audit::routes())
         .merge(authority::routes())
         .merge(computes::routes())
+        .merge(reports::routes())
         .merge(storage::routes())
+        .merge(usage::routes())
         .merge(rescue::routes())
         .merge(transfers::routes())
         .split_for_parts();
-    complete(&mut document);
+    openapi::complete(&mut document);
     let known = parameters::Known::of(&document);
     let document = Json(document);
     let wrong_method = async || {
@@ -134,47 +134,6 @@ pub fn router(controller: Shared) -> Router {
 /// Tells a client whose request is slow whether to wait or to ask another controller.
 async fn health(State(controller): State<Shared>) -> StatusCode {
     if controller.is_fit() { StatusCode::NO_CONTENT } else { StatusCode::SERVICE_UNAVAILABLE }
-}
-
-/// Adds what all operations have in common: the token, and the body of a failure.
-fn complete(document: &mut OpenApi) {
-    document.info = Info::new("Silt", env!("CARGO_PKG_VERSION"));
-    document.info.description = Some(format!(
-        "A request that changes something is safe to repeat if it carries the same `{}` header. \
-         A read that would show a change which object storage cannot confirm fails as `unavailable`, \
-         unless it carries `{}: true`.",
-        silt_api::IDEMPOTENCY_KEY,
-        silt_api::SHOW_UNCONFIRMED
-    ));
-    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    let components = document.components.get_or_insert_default();
-    components.add_security_scheme("token", bearer);
-    document.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
-
-    let body = ContentBuilder::new().schema(Some(Ref::from_schema_name("Failure"))).build();
-    let failure = ResponseBuilder::new().description("A failure").content("application/json", body);
-    let failure = failure.build();
-    for path in document.paths.paths.values_mut() {
-        let operations = [&mut path.get, &mut path.post, &mut path.patch, &mut path.delete];
-        for operation in operations.into_iter().flatten() {
-            operation.responses.responses.insert("default".into(), failure.clone().into());
-            if let Some(RefOr::T(body)) = &mut operation.request_body
-                && needs_no_field(body, components) == Some(true)
-            {
-                body.required = Some(Required::False);
-            }
-        }
-    }
-}
-
-/// Such a body may be left out. `None` if it is not one of the named JSON objects.
-fn needs_no_field(body: &RequestBody, components: &Components) -> Option<bool> {
-    let RefOr::T(content) = body.content.get("application/json")? else { return None };
-    let RefOr::Ref(named) = content.schema.as_ref()? else { return None };
-    match components.schemas.get(named.ref_location.rsplit('/').next()?)? {
-        RefOr::T(Schema::Object(object)) => Some(object.required.is_empty()),
-        _ => None,
-    }
 }
 
 /// Gives each request an id, which its reply and its log lines carry.

@@ -1,28 +1,39 @@
 //! Whole databases, in and out.
 
 use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, to_bytes};
 use axum::extract::State;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderName};
 use axum::response::IntoResponse;
 use futures::{TryStreamExt, stream};
 use serde::Deserialize;
-use silt_api::{AtQuery, Done, EXPORTED_LSN, FinishImport, ImportTenant, PendingImport, Tenant};
-use silt_base::{Error, ImageId};
+use silt_api::{
+    AtQuery, Done, EXPORTED_LSN, FinishImport, ImportPart, ImportPasswords, ImportTenant,
+    PendingImport, Tenant,
+};
+use silt_base::{ClusterVersion, Error, ImageId};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::confirmation::{Data, Live, LiveReply};
-use super::extract::{self, BranchName, NoFields, OnBranch, Operator, Path, Query, TenantName};
+use super::extract::{
+    self, BranchName, NoFields, OnBranch, OnTenant, Operator, Path, Query, TenantName,
+};
 use super::{Refusal, Reply, Routes, Shared, tenants};
+
+/// Enough to name every other page of a batch.
+const READ_REQUEST_BYTES_MAX: usize = 1 << 20;
 
 pub fn routes() -> Routes {
     Routes::new()
         .routes(routes!(begin_import))
         .routes(routes!(resume_import))
         .routes(routes!(import_piece))
+        .routes(routes!(stash_pages))
+        .routes(routes!(read_stash))
         .routes(routes!(finish_import))
         .routes(routes!(cancel_import))
+        .routes(routes!(import_passwords))
         .routes(routes!(export_branch))
 }
 
@@ -74,10 +85,40 @@ async fn import_piece(
     Path(PieceName { id, piece }): Path<PieceName>,
     body: Body,
 ) -> LiveReply<Done> {
+    store(controller, id, ImportPart::Piece(piece), body).await
+}
+
+/// Stores pages that later pieces may take. Of two batches with one number, the first stays.
+#[utoipa::path(post, path = "/v1/imports/{id}/stash/{piece}", tag = "tenants", params(PieceName),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, body = Done)))]
+async fn stash_pages(
+    State(controller): State<Shared>,
+    _: Operator,
+    Path(PieceName { id, piece }): Path<PieceName>,
+    body: Body,
+) -> LiveReply<Done> {
+    store(controller, id, ImportPart::Stashed(piece), body).await
+}
+
+/// Gives back stashed pages, as `silt tenant import` asks for them.
+#[utoipa::path(post, path = "/v1/imports/{id}/read-stash", tag = "tenants", params(ImportName),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn read_stash(
+    State(controller): State<Shared>,
+    _: Operator,
+    Path(ImportName { id }): Path<ImportName>,
+    body: Body,
+) -> Result<Live<Vec<u8>>, Live<Refusal>> {
+    let wanted = to_bytes(body, READ_REQUEST_BYTES_MAX).await.map_err(Error::invalid)?;
+    Ok(Live(controller.transfers.read_stash(id, wanted.into()).await?))
+}
+
+async fn store(controller: Shared, id: ImageId, part: ImportPart, body: Body) -> LiveReply<Done> {
     let body = body.into_data_stream().map_err(Error::invalid);
     // In a task of its own, so that it cleans up after a client that disconnects.
-    let store =
-        tokio::spawn(async move { controller.transfers.import_piece(id, piece, body).await });
+    let store = tokio::spawn(async move { controller.transfers.import_part(id, part, body).await });
     store.await.map_err(Error::internal)??;
     Ok(Live(Json(Done {})))
 }
@@ -91,7 +132,9 @@ async fn finish_import(
     Path(ImportName { id }): Path<ImportName>,
     extract::Body(wanted): extract::Body<FinishImport>,
 ) -> Reply<Tenant> {
-    Ok(Json(tenants::show(controller.transfers.finish_import(id, &wanted, call.request).await?)))
+    let tenant = controller.transfers.finish_import(id, &wanted, call.request).await?;
+    controller.usage.meter.touch(tenant.facts.id);
+    Ok(Json(tenants::show(tenant)))
 }
 
 /// Gives up an import that is not finished, and deletes its pieces.
@@ -104,6 +147,22 @@ async fn cancel_import(
     _: extract::Body<NoFields>,
 ) -> Reply<Done> {
     controller.transfers.cancel_import(id).await;
+    Ok(Json(Done {}))
+}
+
+/// Keeps passwords that an import has taken out of `pg_authid`. They open only the tenant's `main`.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/imported-passwords", tag = "tenants",
+    params(TenantName), request_body = ImportPasswords, responses((status = OK, body = Done)))]
+async fn import_passwords(
+    State(controller): State<Shared>,
+    on: OnTenant,
+    extract::Body(wanted): extract::Body<ImportPasswords>,
+) -> Reply<Done> {
+    on.call.caller.require_operator()?;
+    if controller.version.read().await? < ClusterVersion::PRIMARIES {
+        return Err(Error::conflict("roles have no passwords until `silt upgrade finish`").into());
+    }
+    controller.branches.import_passwords(&on.tenant, &wanted, on.call.request).await?;
     Ok(Json(Done {}))
 }
 

@@ -250,7 +250,9 @@ impl Rows {
             // One with no answer may land after the raise that covers its count. Its marks must be
             // seen first, as leftovers.
             if outcome == Ok(true) {
-                own.extend(transaction.marks.lock().drain(..).map(|mark| (count, mark)));
+                let marks = std::mem::take(&mut *transaction.marks.lock());
+                own.retain(|(_, earlier)| !marks.iter().any(|mark| mark.replaces(earlier)));
+                own.extend(marks.into_iter().map(|mark| (count, mark)));
                 let excess = own.len().saturating_sub(OWN_MARKS_MAX);
                 own.drain(..excess);
             }

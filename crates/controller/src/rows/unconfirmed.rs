@@ -14,8 +14,7 @@ const TABLES: [&str; 5] =
     [Tenant::TABLE, Branch::TABLE, DeletedTenant::TABLE, DeletedBranch::TABLE, Token::TABLE];
 /// Follows the key of a row of which only settings have changed. No name has a space.
 const SETTINGS: &str = " settings";
-/// etcd takes 128 operations in a transaction.
-const DELETIONS_PER_TRANSACTION: usize = 100;
+const DELETIONS_AT_ONCE: usize = 250;
 
 tokio::task_local! {
     static READS: RefCell<BTreeSet<Read>>;
@@ -39,6 +38,10 @@ impl Unconfirmed {
 
     pub(super) fn of_settings(key: &str) -> Option<Self> {
         Self::of(&format!("{key}{SETTINGS}"))
+    }
+
+    pub(super) fn replaces(&self, earlier: &Self) -> bool {
+        self.subject == earlier.subject
     }
 
     /// Where a change to `row` is noted, unless it is one of settings.
@@ -112,22 +115,25 @@ impl Rows {
     }
 
     /// `changes` must have been read before the commit of an edition that is now confirmed.
+    ///
+    /// Each has its own transaction, since a busy tenant's next change would spoil a common one.
     pub async fn forget_confirmed(&self, changes: &[Unconfirmed]) -> Result<()> {
-        let rows = self.speculative();
-        for changes in changes.chunks(DELETIONS_PER_TRANSACTION) {
-            let forget = rows.transact(|transaction| async move {
-                let forget_one = |change: Unconfirmed| {
-                    let transaction = &transaction;
-                    async move {
-                        if transaction.get(&change.key()).await?.as_ref() == Some(&change) {
-                            transaction.delete(change.key());
-                        }
-                        Result::Ok(())
+        let rows = &self.speculative();
+        let forget = |change: &Unconfirmed| {
+            let change = change.clone();
+            async move {
+                let change = &change;
+                let forget = rows.transact(|transaction| async move {
+                    if transaction.get(&change.key()).await?.as_ref() == Some(change) {
+                        transaction.delete(change.key());
                     }
-                };
-                try_join_all(changes.iter().cloned().map(forget_one)).await
-            });
-            forget.await?;
+                    Ok(())
+                });
+                forget.await
+            }
+        };
+        for changes in changes.chunks(DELETIONS_AT_ONCE) {
+            try_join_all(changes.iter().map(forget)).await?;
         }
         Ok(())
     }

@@ -9,10 +9,11 @@ use silt_wire::Role;
 use silt_wire::health::{Check, Symptom};
 
 use super::fixture::{Fixture, heartbeat, name};
+use crate::Controller;
 use crate::branches::{BranchPath, Occasion};
 use crate::cluster::hosts::{self, PlacementHints};
 use crate::cluster::roster::Health;
-use crate::rows::{Compute, RequestId, Slot};
+use crate::rows::{Compute, Owners, RequestId, Slot};
 
 /// It sorts first, so it would lead.
 const ME: (Role, &str) = (Role::Controller, "controller");
@@ -29,6 +30,7 @@ impl Fixture {
             id: ComputeId(1),
             host: name(HOST.1),
             host_boot: BootId(1),
+            is_replica: false,
             is_for_a_run: false,
             timeline: fixture.main.reference(),
             pin: None,
@@ -71,15 +73,37 @@ impl Fixture {
 
 #[tokio::test]
 async fn a_wake_ends_no_lease_while_anyone_reaches_the_host() {
-    let fixture = Fixture::with_a_compute().await;
+    let (fixture, spare) = (Fixture::with_a_compute().await, (Role::Compute, "spare"));
     for (reaching, missing) in [(OTHER, GATEWAY), (GATEWAY, OTHER)] {
-        fixture.pass(10, &[reaching], &[ME, missing]);
+        fixture.pass(10, &[reaching, spare], &[ME, missing]);
         fixture.try_to_wake(Duration::from_millis(500)).await;
         assert!(fixture.has_lease().await, "{reaching:?} reaches it");
     }
-    fixture.pass(1, &[], &[ME, OTHER, GATEWAY]);
+    fixture.pass(4, &[], &[ME, OTHER, GATEWAY]);
     fixture.try_to_wake(Duration::from_secs(60)).await;
-    assert!(!fixture.has_lease().await);
+    assert!(fixture.has_lease().await, "no other host could have taken over");
+    fixture.pass(1, &[spare], &[ME, OTHER, GATEWAY]);
+    fixture.try_to_wake(Duration::from_secs(60)).await;
+    let writer = fixture.controller.computes.writer(fixture.main.id).await.unwrap();
+    assert!(writer.is_none_or(|it| it.id != ComputeId(1)));
+}
+
+#[tokio::test]
+async fn a_sleeping_tenant_s_shard_leaves_only_a_server_that_stays_away() {
+    let fixture = Fixture::new().await;
+    let Controller { nodes, healer, rows, .. } = &fixture.controller;
+    for (seconds, owner) in [(30, "first"), (35, "second")] {
+        for _ in 0..seconds {
+            for (role, node) in [ME, GATEWAY, (Role::PageServer, "second")] {
+                nodes.hear(&heartbeat(role, node)).unwrap();
+            }
+            nodes.roster().tick(Duration::from_secs(1));
+        }
+        let server = nodes.roster().get(name(SERVER.1)).cloned().unwrap();
+        assert!(server.is_down() && healer.heal(&server).await.unwrap());
+        let owners = rows.get(&Owners::at(fixture.main.tenant.id)).await.unwrap().unwrap();
+        assert_eq!(owners.shards[0].node, name(owner));
+    }
 }
 
 #[tokio::test]

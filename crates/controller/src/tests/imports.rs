@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::{FutureExt, Stream, stream};
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
+use silt_api::ImportPart::{Piece, Stashed};
 use silt_api::{FinishImport, IMPORT_KEPT_FOR, ImageFrame, ImportTenant, Timestamp};
 use silt_base::{ErrorKind, ImageId, Key, Membership, PostgresVersion, Result, planted};
 use silt_layers::ImageWriter;
@@ -27,9 +28,7 @@ async fn begin() -> (Fixture, ImageId) {
 
 fn frames(blocks: Range<u32>) -> Bytes {
     let entries = blocks.map(|block| ImageFrame::Entry(Key { block, ..Key::MIN }, "page".into()));
-    let mut body = Vec::new();
-    entries.chain([ImageFrame::End]).for_each(|frame| frame.encode(&mut body));
-    body.into()
+    ImageFrame::body_of(entries).into()
 }
 
 fn body(frames: Bytes) -> impl Stream<Item = Result<Bytes>> + Unpin {
@@ -59,9 +58,9 @@ async fn pieces_may_come_twice_in_any_order_and_to_any_controller() {
     let other = fixture.another_controller();
     other.bootstrap.check_catalog().await.unwrap();
     let (one, other) = (&fixture.controller.transfers, &other.transfers);
-    other.import_piece(id, 1, body(frames(5..9))).await.unwrap();
-    one.import_piece(id, 1, body(frames(5..9))).await.unwrap();
-    one.import_piece(id, 0, body(frames(0..5).slice(..40))).await.unwrap_err();
+    other.import_part(id, Piece(1), body(frames(5..9))).await.unwrap();
+    one.import_part(id, Piece(1), body(frames(5..9))).await.unwrap();
+    one.import_part(id, Piece(0), body(frames(0..5).slice(..40))).await.unwrap_err();
     assert_eq!(one.resume_import(id).await.unwrap().pieces, [1]);
     assert_eq!(count(one, id, "layers").await, 1);
 
@@ -69,7 +68,7 @@ async fn pieces_may_come_twice_in_any_order_and_to_any_controller() {
         ImageWriter::new(one.objects.clone(), id, silt_base::ClusterVersion::LARGE_TENANTS);
     of_dead_controller.put(Key::MIN, b"page").await.unwrap();
     of_dead_controller.into_piece().await.unwrap();
-    one.import_piece(id, 0, body(frames(0..5))).await.unwrap();
+    one.import_part(id, Piece(0), body(frames(0..5))).await.unwrap();
     let tenant = finish(one, id, 2).await.unwrap();
     assert_eq!(finish(one, id, 2).await.unwrap().facts.id, tenant.facts.id);
     one.cancel_import(id).await;
@@ -80,12 +79,42 @@ async fn pieces_may_come_twice_in_any_order_and_to_any_controller() {
 async fn no_tenant_is_made_of_pieces_that_are_missing_left_over_or_out_of_order() {
     let (fixture, id) = begin().await;
     let transfers = &fixture.controller.transfers;
-    transfers.import_piece(id, 0, body(frames(0..5))).await.unwrap();
-    transfers.import_piece(id, 1, body(frames(4..9))).await.unwrap();
+    transfers.import_part(id, Piece(0), body(frames(0..5))).await.unwrap();
+    transfers.import_part(id, Piece(1), body(frames(4..9))).await.unwrap();
     for (pieces, reason) in [(0, "more"), (1, "more"), (2, "order"), (u32::MAX, "not arrived")] {
         let refusal = finish(transfers, id, pieces).await.unwrap_err();
         assert!(refusal.to_string().contains(reason), "{refusal}");
     }
+}
+
+#[tokio::test]
+async fn a_piece_lists_a_stashed_layer_again_or_copies_a_part_and_the_rest_is_deleted() {
+    let (fixture, id) = begin().await;
+    let transfers = &fixture.controller.transfers;
+    for batch in 0..3 {
+        let pages = frames(batch * 10..batch * 10 + 10);
+        transfers.import_part(id, Stashed(batch), body(pages)).await.unwrap();
+    }
+    let key = |block| Key { block, ..Key::MIN };
+    let of = |batch, first, last| ImageFrame::Stashed(batch, key(first), key(last));
+    let encode = |frames: Vec<_>| Bytes::from(ImageFrame::body_of(frames));
+    let read = async |frames| transfers.read_stash(id, encode(frames).into()).await;
+    assert_eq!(read(vec![of(0, 8, 9), of(1, 10, 12)]).await.unwrap(), frames(8..13));
+    for beyond in [of(0, 8, 10), of(1, 12, 11), of(3, 30, 30)] {
+        assert_eq!(kind(read(vec![beyond]).await), Some(ErrorKind::Invalid));
+    }
+
+    // The second sending is discarded, and must leave the layer that it shares with the first.
+    for _ in 0..2 {
+        let changed = ImageFrame::Entry(key(13), "changed".into());
+        let piece = encode(vec![of(0, 0, 9), of(1, 10, 12), changed, of(1, 14, 17)]);
+        transfers.import_part(id, Piece(0), body(piece)).await.unwrap();
+    }
+    assert_eq!(count(transfers, id, "layers").await, 4);
+    finish(transfers, id, 1).await.unwrap();
+    assert_eq!([count(transfers, id, "layers").await, count(transfers, id, "stash").await], [2, 0]);
+    let scrub = silt_layers::scrub_image(&transfers.objects, id).await.unwrap();
+    assert_eq!((scrub.layers, scrub.problems), (2, vec![]));
 }
 
 #[test]
@@ -98,7 +127,7 @@ fn an_abandoned_import_goes_with_a_piece_that_was_still_arriving() {
 async fn abandon_an_import() {
     let (fixture, id) = begin().await;
     let (transfers, lease) = (&fixture.controller.transfers, TransferId::of_import(id));
-    transfers.import_piece(id, 0, body(frames(0..5))).await.unwrap();
+    transfers.import_part(id, Piece(0), body(frames(0..5))).await.unwrap();
     let expire_after = async |idle| {
         let renewed_at = Some(Timestamp::now() - idle);
         fixture.put(&Transfer { id: lease, holds: Held::Image(id), renewed_at }).await;
@@ -107,7 +136,7 @@ async fn abandon_an_import() {
     assert_eq!(kind(expire_after(IMPORT_KEPT_FOR / 2).await), Some(ErrorKind::Busy));
 
     let late = expire_after(IMPORT_KEPT_FOR * 2).map(|expiry| expiry.map(|()| frames(5..9)));
-    let outcome = transfers.import_piece(id, 1, Box::pin(late.into_stream())).await;
+    let outcome = transfers.import_part(id, Piece(1), Box::pin(late.into_stream())).await;
     assert_eq!(kind(outcome), Some(ErrorKind::Superseded));
     assert_eq!(kind(finish(transfers, id, 1).await), Some(ErrorKind::Superseded));
     assert_eq!(list(&transfers.objects, &image_prefix(id)).await.unwrap(), []);
@@ -117,7 +146,7 @@ async fn abandon_an_import() {
 async fn an_old_catalog_keeps_the_image_of_an_import_that_has_become_a_tenant() {
     let (fixture, id) = begin().await;
     let transfers = &fixture.controller.transfers;
-    transfers.import_piece(id, 0, body(frames(0..5))).await.unwrap();
+    transfers.import_part(id, Piece(0), body(frames(0..5))).await.unwrap();
     let backup = fixture.back_up().await;
     finish(transfers, id, 1).await.unwrap();
     let stored = async || list(&transfers.objects, &image_prefix(id)).await.unwrap();
@@ -136,7 +165,7 @@ async fn an_old_catalog_adopts_an_import_that_was_written_unless_its_record_is_d
     for is_damaged in [false, true] {
         let (fixture, id) = begin().await;
         let Controller { transfers, branches, history, .. } = &fixture.controller;
-        transfers.import_piece(id, 0, body(frames(0..5))).await.unwrap();
+        transfers.import_part(id, Piece(0), body(frames(0..5))).await.unwrap();
         let backup = fixture.back_up().await;
         let tenant = &finish(transfers, id, 1).await.unwrap();
         let main = branches.timeline(BranchPath { tenant, name: "main" }).await.unwrap();

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use silt_base::{Error, Lsn, Result};
 use silt_login::forwarding::{Answer, Ask};
 use silt_preload_protocol::Hold;
+use silt_preload_protocol::sql::Request;
 use silt_wire::protocol::compute::{Admission, SessionName};
 use silt_wire::term_port::{Pace, Pass, Round, TermPorts, Unconfirmed, Verdict};
 use tokio_util::task::AbortOnDropHandle;
@@ -34,6 +35,7 @@ pub struct Rounds {
     /// `None` without a pass, or a socket for it, as when this machine lacks IPv6. That is like a silence.
     ports: Option<TermPorts>,
     addresses: String,
+    owed: Owed,
     /// One for each `Hold` that is not released, in order.
     held: VecDeque<Held>,
     /// The highest of this session's `Hold`s.
@@ -43,6 +45,16 @@ pub struct Rounds {
     /// While the backend sends no `Hold`s: when to try the term ports again.
     detour_ends: Option<Instant>,
     next_detour: Duration,
+}
+
+/// When to ask a round for the bytes that were last read from the client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Owed {
+    /// That has been done.
+    Nothing,
+    OnceSent,
+    /// The reply to `BEGIN`, `COMMIT` and the like nearly always has no data, or a saved commit.
+    AtHold,
 }
 
 struct Held {
@@ -58,7 +70,7 @@ struct Fallback {
 
 impl Rounds {
     pub fn new(
-        Admission { name, pass }: Admission,
+        Admission { name, pass, .. }: Admission,
         upstream: Arc<Upstream>,
         counters: Arc<Counters>,
     ) -> Self {
@@ -67,6 +79,7 @@ impl Rounds {
             counters,
             name,
             addresses: String::new(),
+            owed: Owed::Nothing,
             ports: None,
             held: VecDeque::new(),
             wal_end: Lsn::ZERO,
@@ -82,11 +95,11 @@ impl Rounds {
         rounds
     }
 
-    /// Call this after each read from the client, and before those bytes are sent on.
-    pub fn note_request(&mut self) {
-        if let Some(ports) = &mut self.ports {
-            ports.ask();
-        }
+    /// Call this after each read from the client. No earlier round serves for a `Hold` from now on.
+    /// `is_alone` says that every earlier request has its reply.
+    pub fn note_request(&mut self, bytes: &[u8], is_alone: bool) {
+        let is_control = is_alone && Request::of(bytes) == Request::TransactionControl;
+        self.owed = if is_control { Owed::AtHold } else { Owed::OnceSent };
         if self.fallback.is_none() && self.detour_ends.is_some_and(|end| Instant::now() >= end) {
             // Ports that are still silent may have been replaced, so this brings a new pass anyway.
             let wants_holds = self.ports.as_ref().is_some_and(|ports| !ports.is_silent());
@@ -94,7 +107,21 @@ impl Rounds {
         }
     }
 
+    /// Some of the request has left. It goes first, since the backend has more to do than an acceptor.
+    pub fn note_sent(&mut self) {
+        if self.owed == Owed::OnceSent {
+            self.ask_owed();
+        }
+    }
+
+    fn ask_owed(&mut self) {
+        if std::mem::replace(&mut self.owed, Owed::Nothing) != Owed::Nothing {
+            self.ports.as_mut().map(TermPorts::ask);
+        }
+    }
+
     pub fn note_hold(&mut self, hold: Hold) {
+        self.ask_owed();
         self.wal_end = self.wal_end.max(Lsn(hold.wal_end));
         let round = self.ports.as_mut().map(TermPorts::fresh_round).unwrap_or_default();
         self.held.push_back(Held { round, since: Instant::now() });
@@ -206,7 +233,7 @@ impl Rounds {
 pub async fn check_term_ports(upstream: &Arc<Upstream>) -> Result<()> {
     /// A first round has little patience, since it knows nothing of the distance.
     const PATIENCE: Duration = Duration::from_secs(2);
-    let session = upstream.begin(upstream.plain_startup(), true).await;
+    let session = upstream.begin(upstream.plain_startup(), true, None).await;
     let pass = session.map_err(Error::unavailable)?.pass().map_err(Error::unavailable)?.clone();
     let (addresses, deadline) = (addresses(&pass), Instant::now() + PATIENCE);
     let mut ports = TermPorts::open(pass, Pace::Client)?;

@@ -1,5 +1,6 @@
 //! The forwarder among nodes that the tests play, so that they decide which answer comes when.
 
+mod begins;
 mod stage;
 
 use std::time::Duration;
@@ -117,6 +118,30 @@ async fn two_acceptors_release_a_reply_with_no_word_from_the_host() {
         () = stage.acceptors[2].agree_for_ever() => {}
     }
     assert_eq!(stage.forwarder.statistics().term_ports.count, 20);
+}
+
+#[tokio::test]
+async fn transaction_control_asks_no_round_unless_its_reply_is_held() {
+    let mut stage = stage().await;
+    let mut ends = stage.connect().await;
+    for control in ["begin", "COMMIT;"] {
+        ends.request_for(control).await;
+        ends.reply(&[ready()]).await;
+        assert_eq!(ends.seen().await, "Z");
+    }
+    for acceptor in &stage.acceptors {
+        assert!(timeout(Duration::from_millis(20), acceptor.next()).await.is_err());
+    }
+
+    ends.request().await;
+    for (acceptor, asked) in stage.acceptors.iter().zip(first_questions(&stage).await) {
+        acceptor.send(&asked.yes(WAL_END), &asked).await;
+    }
+    ends.reply(&[ready()]).await;
+    assert_eq!(ends.seen().await, "Z");
+    ends.request_for("commit").await;
+    ends.reply(&[hold(true), message(b'N', b"stale"), ready()]).await;
+    assert_eq!(seen_if_deposed(&mut stage, &mut ends).await, "57P01");
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! Which of a URL's gateways to try, and when to try the next.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,16 +9,20 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use silt_api::PostgresUrl;
 use silt_base::{Context, Error, Result};
+use silt_wire::health::DISTANT_FROM;
 use tokio::net::{TcpStream, lookup_host};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 use tokio_util::either::Either;
 
 use super::Refusal;
 use super::tls::{Stream, Tls};
 use super::turn::Turn;
 
-/// After this long the next gateway is tried as well. It is the `connect_timeout` of a URL.
-pub const HEAD_START: Duration = Duration::from_secs(2);
+/// After this long the next gateway is tried as well, which costs only a login.
+const HEAD_START: Duration = Duration::from_millis(500);
+/// For each address of a name but the last. It is the `connect_timeout` of a URL.
+const ADDRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// For this long, a gateway that was slow to answer is tried last.
 const SUSPICION_LASTS: Duration = Duration::from_secs(10);
 
@@ -40,6 +45,8 @@ struct Gateway {
     host: String,
     port: u16,
     state: Mutex<State>,
+    /// Ends its head start: its machine is distant or cut off, since no process delays TCP's handshake.
+    handshake_is_late: Notify,
 }
 
 #[derive(Default)]
@@ -51,7 +58,12 @@ struct State {
 
 impl Gateways {
     pub fn of(url: PostgresUrl) -> Result<Self> {
-        let gateway = |(host, port)| Gateway { host, port, state: Mutex::default() };
+        let gateway = |(host, port)| Gateway {
+            host,
+            port,
+            state: Mutex::default(),
+            handshake_is_late: Notify::new(),
+        };
         let list = url.gateways()?.into_iter().map(gateway).collect();
         Ok(Self { list, tls: url.uses_tls().then(Tls::new).transpose()? })
     }
@@ -105,7 +117,8 @@ impl Gateways {
                 gateway
             });
             let head_start = async {
-                sleep(HEAD_START).await;
+                let GatewayId(place) = latest.expect("it is checked below");
+                timeout(HEAD_START, self.list[place].handshake_is_late.notified()).await.ok();
                 drop(turn.take().await);
             };
             tokio::select! {
@@ -127,12 +140,19 @@ impl Gateways {
         }
     }
 
-    /// A name may have several addresses, each of which gets a head start too.
+    /// A name may have several addresses, which are tried in turn.
     pub async fn connect(&self, GatewayId(place): GatewayId) -> Result<Stream> {
-        let Gateway { host, port, .. } = &self.list[place];
+        let Gateway { host, port, handshake_is_late, .. } = &self.list[place];
         let connect = async |address| -> Result<Stream> {
-            let socket = TcpStream::connect(address).await?;
-            silt_wire::transport::keep_alive(&socket)?;
+            let mut handshake = pin!(TcpStream::connect(address));
+            let socket = match timeout(DISTANT_FROM, &mut handshake).await {
+                Ok(socket) => socket?,
+                Err(_) => {
+                    handshake_is_late.notify_waiters();
+                    handshake.await?
+                }
+            };
+            silt_wire::transport::keep_client_alive(&socket)?;
             match &self.tls {
                 Some(tls) => tls.connect(host, socket).await,
                 None => Ok(Either::Left(socket)),
@@ -142,7 +162,7 @@ impl Gateways {
             let mut addresses = Vec::from_iter(lookup_host((host.as_str(), *port)).await?);
             let last = addresses.pop().ok_or_else(|| Error::invalid("it has no address"))?;
             for address in addresses {
-                if let Ok(Ok(stream)) = timeout(HEAD_START, connect(address)).await {
+                if let Ok(Ok(stream)) = timeout(ADDRESS_TIMEOUT, connect(address)).await {
                     return Ok(stream);
                 }
             }
@@ -175,6 +195,21 @@ mod tests {
             assert_eq!(gateways.race(first, attempt).await.ok(), Some(GatewayId(1)));
             assert_eq!(began.elapsed(), HEAD_START);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_handshake_ends_a_head_start() {
+        let (gateways, began) = (&two_gateways(), Instant::now());
+        let attempt = |gateway, _: Option<()>| async move {
+            if gateway == GatewayId(0) {
+                tokio::time::sleep(DISTANT_FROM).await;
+                gateways.list[0].handshake_is_late.notify_waiters();
+                tokio::time::sleep(4 * DISTANT_FROM).await;
+            }
+            Ok(gateway)
+        };
+        assert_eq!(gateways.race(None, attempt).await.ok(), Some(GatewayId(1)));
+        assert_eq!(began.elapsed(), DISTANT_FROM);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,11 +1,13 @@
 //! Keeps the attempts to begin one client's session from each starting a backend.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use tokio::sync::{Mutex, MutexGuard, Notify};
 use tokio::time::timeout;
 
-use super::gateways::HEAD_START;
+/// A gateway that is waking a branch gives several signs of life in this time.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
 
 /// An attempt asks for a backend only while it has the turn.
 #[derive(Default)]
@@ -31,7 +33,7 @@ impl Turn {
     ) -> (T, Option<MutexGuard<'_, ()>>) {
         let (turn, mut work) = (self.take().await, pin!(work));
         let silence =
-            async { while timeout(HEAD_START, self.signs_of_life.notified()).await.is_ok() {} };
+            async { while timeout(SILENCE_MAX, self.signs_of_life.notified()).await.is_ok() {} };
         tokio::select! {
             biased;
             done = &mut work => return (done, Some(turn)),

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::METRICS;
-use crate::session::HOST_SILENCE_IN_A_RUN;
+use crate::silent_hosts::HOST_SILENCE_MAX;
 
 const GATHERING_TIME: Duration = Duration::from_millis(20);
 /// How long a host has to answer the first attempt.
@@ -91,7 +91,7 @@ async fn find_sessions(
     let first = client(PROMPT).find_sessions(keys.clone()).await;
     // A slow host has as long as its sessions would outlast its silence.
     let silence = node.health().since_success(Check::Peer(host));
-    let patience = HOST_SILENCE_IN_A_RUN.saturating_sub(silence);
+    let patience = HOST_SILENCE_MAX.saturating_sub(silence);
     if first.is_ok() || patience.is_zero() || node.dialer().directory().seems_removed(host) {
         return first;
     }

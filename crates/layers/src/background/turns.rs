@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use silt_base::TenantId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::task::AbortOnDropHandle;
 
 /// Work queues first for its tenant's share, by default half, and only then for a place. So a
 /// tenant with a thousand jobs is ahead of another's by a few at most. Long jobs queue again after
@@ -13,6 +14,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 pub struct Turns {
     places: Arc<Semaphore>,
     share: usize,
+    total: usize,
+    /// Places that no work may have for now. Each is a task that takes one and then only waits.
+    withheld: Mutex<Vec<AbortOnDropHandle<()>>>,
     /// Only tenants that are working or waiting.
     shares: Mutex<HashMap<TenantId, Weak<Semaphore>>>,
 }
@@ -29,12 +33,26 @@ impl Turns {
 
     pub fn with_share(places: usize, share: usize) -> Self {
         assert!((1..places).contains(&share), "one tenant must leave a place for the others");
-        Self { places: Semaphore::new(places).into(), share, shares: Mutex::default() }
+        let (withheld, shares) = Default::default();
+        Self { places: Semaphore::new(places).into(), share, total: places, withheld, shares }
     }
 
     /// How many turns one tenant can have at once.
     pub fn share(&self) -> usize {
         self.share
+    }
+
+    /// Lets work have only `percent` of the places, and at least two. Work that has a turn or is
+    /// next in line keeps it.
+    pub fn allow_percent(&self, percent: u64) {
+        let allowed = (self.total * percent as usize).div_ceil(100).clamp(2, self.total);
+        self.withheld.lock().resize_with(self.total - allowed, || {
+            let places = self.places.clone();
+            AbortOnDropHandle::new(tokio::spawn(async move {
+                let _place = places.acquire().await;
+                std::future::pending().await
+            }))
+        });
     }
 
     pub async fn take(&self, tenant: TenantId) -> Turn {

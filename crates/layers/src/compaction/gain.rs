@@ -40,7 +40,6 @@ pub async fn possible_gain(
 
     // Newer versions replace about their own weight, and are taken to be spread evenly.
     let (from, to) = (last.upto.max(input.span().after), readers.reach());
-    // `readers.upto` may be far later, if a merge of runs after these was folded.
     let layers = input.runs.iter().flat_map(|run| &run.layers);
     let end = layers.map(|layer| layer.record.newest).fold(input.span().upto.max(to), Lsn::max);
     let share = to.since(from) as f64 / end.since(from).max(1) as f64;
@@ -78,7 +77,8 @@ pub async fn raw_bytes_in(core: &Core, runs: &[Arc<SortedRun>], keys: &KeySet) -
     Ok(shares.iter().sum())
 }
 
-async fn share_of(core: &Core, run: &SortedRun, layer: &Layer, keys: &KeySet) -> Result<u64> {
+/// The same for one of `run`'s layers.
+pub async fn share_of(core: &Core, run: &SortedRun, layer: &Layer, keys: &KeySet) -> Result<u64> {
     let ranges = Vec::from_iter(keys.within(layer.record.keys()));
     if ranges.is_empty() {
         return Ok(0);

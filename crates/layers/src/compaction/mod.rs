@@ -16,6 +16,7 @@ mod relink;
 mod rewrite;
 mod sections;
 mod thin;
+mod thin_image;
 mod transfer;
 
 pub use clean::{Cleaned, CleanupProgress, Cleanups};

@@ -24,7 +24,8 @@ pub use block::Block;
 pub use directory::Directory;
 pub use index::{Index, Listed};
 pub use manifest::{
-    IndexRecord, LayerId, LayerRecord, Manifest, OwnerEpoch, RunRecord, Span, Survey, Surveys,
+    IndexRecord, LayerId, LayerRecord, Manifest, OwnerEpoch, PartName, PartRecord, RunRecord, Span,
+    Survey, Surveys,
 };
 pub use page::Page;
 pub use table::{Lacking, PagePlace, Pages};

@@ -150,9 +150,13 @@ impl Core {
         if core.parent.is_none() && !snapshot.kept.keeps(at) {
             let mut line = std::iter::successors(Some(self), |core| core.parent.as_ref());
             if let Some(root) = line.find(|core| core.forks_from_image()) {
-                root.snapshot().check_kept(root, at)?;
+                let own = root.snapshot();
+                own.check_kept(root, at)?;
                 // Its ingest may be what reads, and can get past this only with a newer manifest.
-                return Err(Stop::Outdated(root.clone()));
+                // Before that position, a sibling's cleanup has merely come first.
+                if at >= own.stored_upto {
+                    return Err(Stop::Outdated(root.clone()));
+                }
             }
         }
         Ok(snapshot.check_readable(core, at)?)

@@ -2,7 +2,7 @@
 //!
 //! A shard is *active* from when it is asked for until it has long been unused. `admission` gives it
 //! a place, and it is *resident* if that holds all of it. As much as the place holds is pinned, and
-//! `download` fetches what is lacking of that. None of this needs an open timeline, and `saved`
+//! `download` fetches what is lacking of that. A shard that is not resident then unpins its older data. None of this needs an open timeline, and `saved`
 //! carries it over a restart.
 //!
 //! Its lists only guide the cache. It also keeps each timeline's [`LastManifest`], to reopen it from.
@@ -65,7 +65,7 @@ pub struct ShardResidency {
     pub bytes: u64,
     /// The part of `bytes` for which the disk has room.
     pub bytes_kept: u64,
-    /// The part of that which is downloaded.
+    /// The part of that which has been downloaded. Unless the shard is resident, reads may have displaced some since.
     pub bytes_on_disk: u64,
     pub timelines: Vec<TimelineId>,
     pub image: Option<ImageId>,
@@ -75,7 +75,7 @@ pub struct ShardResidency {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ResidencyTotals {
     pub resident_shards: u64,
-    /// All that is pinned, the parts of other active shards included.
+    /// All that is kept, the parts of other active shards included.
     pub resident_bytes: u64,
     /// Active shards that are not resident, apart from standbys, and the part of them that is not kept.
     pub refused_shards: u64,
@@ -229,7 +229,7 @@ impl Residency {
         let refused = Vec::from_iter(refused.map(|shard| shard.bytes() - shard.kept_bytes));
         ResidencyTotals {
             resident_shards: state.shards.values().filter(is_whole).count() as u64,
-            resident_bytes: self.chunks.pinned_bytes(),
+            resident_bytes: self.chunks.granted_bytes(),
             refused_shards: refused.len() as u64,
             refused_bytes: refused.iter().sum(),
             limit_bytes: self.part_of_cache(RESIDENT_PERCENT),
@@ -254,7 +254,7 @@ impl Residency {
         let limit = self.part_of_cache(RESIDENT_PERCENT);
         let lacking = |name| state.shards[&name].bytes() - state.shards[&name].kept_bytes;
         let mut places = Vec::from_iter(applicant.map(|name| (name, Place::Whole)));
-        if self.chunks.pinned_bytes() + applicant.map_or(0, lacking) > limit {
+        if self.chunks.granted_bytes() + applicant.map_or(0, lacking) > limit {
             let candidates = state.shards.iter().map(|(&name, shard)| self.candidate(name, shard));
             places = admission::places(candidates.collect(), limit);
         }

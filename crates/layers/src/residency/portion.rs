@@ -8,7 +8,7 @@ use silt_base::Shard;
 
 use super::stripes::{Overlap, overlap, own_blocks};
 use crate::format::Directory;
-use crate::storage::{Chunks, Layer, Pin};
+use crate::storage::{Chunks, Layer, Loan, Pin};
 
 /// Ranges of chunk numbers that ascend, and neither touch nor are empty.
 pub type Stretches = Vec<Range<u64>>;
@@ -35,10 +35,12 @@ pub enum Kept {
     #[default]
     Nothing,
     Directory,
+    /// All is downloaded, and the data is then left to eviction.
+    Once,
     All,
 }
 
-/// Invariant: `pins` are for `kept`, and for just the directory while `data` is unknown.
+/// Invariant: `pins` are for `kept`, and for no data while `data` is unknown or there is a `loan`.
 pub struct Portion {
     pub layer: Arc<Layer>,
     /// The chunks before the directory's that hold the shard's keys. `None` until the directory has
@@ -48,6 +50,8 @@ pub struct Portion {
     pub size: Size,
     kept: Kept,
     pins: Vec<Pin>,
+    /// The room of data that is kept [`Kept::Once`], and has been downloaded.
+    loan: Option<Loan>,
 }
 
 impl Portion {
@@ -56,7 +60,8 @@ impl Portion {
         let (data, directory) = (0..chunks.of_directory(&layer).start, chunks.of_directory(&layer));
         let share = chunks.bytes_of(&data).div_ceil(shard.count.max(1).into());
         let size = size_of(chunks, &layer, chunks.bytes_of(&directory) + share);
-        let mut portion = Self { layer, data: None, size, kept: Kept::Nothing, pins: Vec::new() };
+        let (kept, pins, loan) = Default::default();
+        let mut portion = Self { layer, data: None, size, kept, pins, loan };
         match overlap(shard, &portion.layer.record) {
             Overlap::None => return None,
             Overlap::Unknown if !data.is_empty() => {}
@@ -103,25 +108,47 @@ impl Portion {
         }
     }
 
+    pub fn is_lent(&self) -> bool {
+        self.loan.is_some()
+    }
+
+    /// Unpins data that is to be downloaded only once, and does not fetch it again.
+    pub fn lend(&mut self, chunks: &Arc<Chunks>) {
+        if self.kept == Kept::Once && self.data.is_some() && !self.is_lent() {
+            let directory = (self.size.directories > 0).then(|| chunks.of_directory(&self.layer));
+            self.pins = Vec::from_iter(directory.map(|numbers| chunks.pin(&self.layer, numbers)));
+            self.loan = Some(chunks.lend(self.size.all - self.size.directories));
+        }
+    }
+
+    pub fn lend_if_downloaded(&mut self, chunks: &Arc<Chunks>) {
+        if self.kept == Kept::Once && !self.is_lent() && self.bytes_on_disk() == self.size.all {
+            self.lend(chunks);
+        }
+    }
+
     /// The old pins go only after the new ones are taken.
     fn pin(&mut self, chunks: &Arc<Chunks>) {
-        let data = self.data.iter().flatten().filter(|_| self.kept == Kept::All).cloned();
+        let has_data = matches!(self.kept, Kept::Once | Kept::All);
+        let data = self.data.iter().flatten().filter(|_| has_data).cloned();
         let directory = (self.kept != Kept::Nothing).then(|| chunks.of_directory(&self.layer));
         let pin = |numbers| chunks.pin(&self.layer, numbers);
         self.pins = joined(data.chain(directory)).into_iter().map(pin).collect();
+        self.loan = None;
+        self.lend_if_downloaded(chunks);
     }
 
     pub fn kept_bytes(&self) -> u64 {
         match self.kept {
             Kept::Nothing => 0,
             Kept::Directory => self.size.directories,
-            Kept::All => self.size.all,
+            Kept::Once | Kept::All => self.size.all,
         }
     }
 
-    /// The part of [`Self::kept_bytes`] that has arrived.
+    /// The part of [`Self::kept_bytes`] that has arrived, even if eviction has taken lent data since.
     pub fn bytes_on_disk(&self) -> u64 {
-        self.pins.iter().map(Pin::bytes_on_disk).sum()
+        self.pins.iter().map(Pin::bytes_on_disk).chain(self.loan.as_ref().map(|it| it.bytes)).sum()
     }
 
     /// The pinned stretches of which some chunk is not on the disk.

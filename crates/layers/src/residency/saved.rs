@@ -3,8 +3,9 @@
 //! The files are hints and are never synced. A shard whose file is lost or damaged keeps its cached
 //! chunks, and is resident again from its next fork or wake.
 //!
-//! The [`Details`] follow the other fields, where Silt 0.3 passes over them and does not write them.
+//! The [`Details`] and then [`Lent`] follow the other fields, where earlier releases pass over them.
 
+use std::collections::HashSet;
 use std::fs;
 use std::io::ErrorKind::NotFound;
 use std::path::{Path, PathBuf};
@@ -12,7 +13,7 @@ use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use silt_base::{Context, Result};
+use silt_base::{Context, Result, Shard};
 
 use super::portion::{Portion, Stretches};
 use super::{ActiveShard, Member, Place, Residency, ShardName};
@@ -48,6 +49,9 @@ struct Details {
     data: Vec<Option<Stretches>>,
 }
 
+/// For each layer as in [`Details`], whether its data has been downloaded and left to eviction.
+type Lent = Vec<bool>;
+
 impl Saved {
     pub fn new(directory: &Path) -> Self {
         Self { folder: Mutex::new(directory.join("resident")) }
@@ -67,10 +71,12 @@ impl Residency {
 
     fn restore_shard(&self, path: &Path) -> Result<()> {
         let bytes = fs::read(path).context(path.display())?;
-        let (SavedShard { name, is_standby, members }, Details { place, data }) =
+        let (SavedShard { name, is_standby, members }, Details { place, data }, lent) =
             decode(&bytes).context(path.display())?;
         let mut shard = ActiveShard::new(place, is_standby);
         let mut data = data.into_iter();
+        let layers = members.iter().flat_map(|it| &it.layers).zip(lent);
+        let lent_layers = HashSet::<_>::from_iter(layers.filter(|it| it.1).map(|it| it.0.id));
         for SavedMember { home, last_used, manifest, layers } in members {
             let portions = layers.into_iter().filter_map(|record| {
                 let known = data.next().flatten();
@@ -84,6 +90,8 @@ impl Residency {
             shard.members.insert(home, member);
         }
         shard.pin(&self.chunks);
+        let lent = shard.portions_mut().filter(|it| lent_layers.contains(&it.layer.record.id));
+        lent.for_each(|portion| portion.lend(&self.chunks));
         self.state.lock().shards.insert(name, shard);
         Ok(())
     }
@@ -105,9 +113,12 @@ impl Residency {
         }
     }
 
-    fn to_saved(&self, name: ShardName) -> Option<(SavedShard, Details)> {
+    /// During a split, two shards may have one number and so one file. The new shard gets it.
+    fn to_saved(&self, (tenant, shard): ShardName) -> Option<(SavedShard, Details, Lent)> {
         let state = self.state.lock();
-        let shard = state.shards.get(&name).filter(|shard| shard.place != Place::default())?;
+        let with_count = |count| (tenant, Shard { count, ..shard });
+        let mut namesakes = state.shards.range(with_count(0)..=with_count(u8::MAX));
+        let (&name, shard) = namesakes.rfind(|(_, shard)| shard.place != Place::default())?;
         let members = shard.members.iter().map(|(&home, member)| SavedMember {
             home,
             last_used: member.last_used,
@@ -116,20 +127,27 @@ impl Residency {
         });
         let data = shard.portions().map(|it| it.data().cloned()).collect();
         let saved = SavedShard { name, is_standby: shard.is_standby, members: members.collect() };
-        Some((saved, Details { place: shard.place, data }))
+        Some((
+            saved,
+            Details { place: shard.place, data },
+            shard.portions().map(Portion::is_lent).collect(),
+        ))
     }
 }
 
 /// A file without details is of a shard that was resident.
-fn decode(bytes: &[u8]) -> Result<(SavedShard, Details)> {
+fn decode(bytes: &[u8]) -> Result<(SavedShard, Details, Lent)> {
     decode_sealed(VERSION, bytes).or_else(|_| {
-        Ok((decode_sealed(VERSION, bytes)?, Details { place: Place::Whole, data: Vec::new() }))
+        let whole = || Details { place: Place::Whole, data: Vec::new() };
+        let (shard, details) = decode_sealed(VERSION, bytes)
+            .or_else(|_| decode_sealed(VERSION, bytes).map(|shard| (shard, whole())))?;
+        Ok((shard, details, Lent::new()))
     })
 }
 
 #[cfg(test)]
 mod tests {
-    use silt_base::{Shard, TenantId};
+    use silt_base::TenantId;
 
     use super::*;
 
@@ -141,7 +159,7 @@ mod tests {
         let ours = encode_sealed(VERSION, &(saved(), Details { place, data: vec![None] }));
         assert_eq!(decode_sealed::<SavedShard>(VERSION, &ours).unwrap().name, name);
         assert_eq!(decode(&ours).unwrap().1.place, place);
-        let (its, details) = decode(&encode_sealed(VERSION, &saved())).unwrap();
+        let (its, details, _) = decode(&encode_sealed(VERSION, &saved())).unwrap();
         assert_eq!((its.name, details.place), (name, Place::Whole));
     }
 }

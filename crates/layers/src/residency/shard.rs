@@ -16,6 +16,10 @@ use crate::format::LayerId;
 use crate::sorted_run::SortedRun;
 use crate::storage::{Chunks, Home, Layer, ManifestName};
 
+/// A shard that is kept in part pins one part in this many of its room for data. That is for its young
+/// runs, which nearly every read visits. The rest goes to whatever is read, since age says little of that.
+const PINNED_DATA_DIVISOR: u64 = 4;
+
 /// The stored layers of a timeline or an image at one moment.
 pub struct Listing {
     runs: Vec<Arc<SortedRun>>,
@@ -33,7 +37,7 @@ impl Listing {
 
     /// What the newest manifest lists, if there is one.
     pub async fn newest(objects: &Objects, home: Home) -> Result<Self> {
-        let (name, manifest) = home.newest_manifest(objects, None).await?.unzip();
+        let (name, manifest) = home.current_manifest(objects, None).await?.unzip();
         let runs = manifest.unwrap_or_default().runs.into_iter();
         let runs = Vec::from_iter(runs.map(|run| SortedRun::from_record(home, run)));
         Ok(Self::new(&runs, name, false))
@@ -100,11 +104,12 @@ impl ActiveShard {
     }
 
     /// The part of `kept_bytes` that has arrived.
-    pub fn count_bytes_on_disk(&mut self, chunks: &Chunks) -> u64 {
+    pub fn count_bytes_on_disk(&mut self, chunks: &Arc<Chunks>) -> u64 {
         if self.is_downloaded(chunks) {
             return self.kept_bytes;
         }
         let losses = chunks.pinned_losses();
+        self.portions_mut().for_each(|portion| portion.lend_if_downloaded(chunks));
         let bytes = self.portions().map(Portion::bytes_on_disk).sum();
         let is_all = bytes == self.kept_bytes && !self.portions().any(Portion::awaits_directory);
         self.downloaded_at = is_all.then_some(losses);
@@ -117,6 +122,10 @@ impl ActiveShard {
 
     pub fn portions(&self) -> impl Iterator<Item = &Portion> {
         self.members.values().flat_map(|member| &member.portions)
+    }
+
+    pub fn portions_mut(&mut self) -> impl Iterator<Item = &mut Portion> {
+        self.members.values_mut().flat_map(|member| &mut member.portions)
     }
 
     /// Adds or renews a member. A list that is older than the member's is passed over.
@@ -146,7 +155,12 @@ impl ActiveShard {
         member.portions = new.layers().filter_map(portion).collect();
         member.runs = new.runs.iter().map(Arc::downgrade).collect();
         if !new.is_owners {
-            self.replaced.extend(old.values().map(|it| it.layer.clone()));
+            // A sibling on this server may still list a layer from before a split.
+            let is_shared = |layer: &Layer| {
+                matches!(layer.home, Home::Timeline(_)) && layer.record.shard != shard
+            };
+            let layers = old.values().map(|it| it.layer.clone());
+            self.replaced.extend(layers.filter(|layer| !is_shared(layer)));
         }
         self.pin(chunks);
     }
@@ -157,7 +171,7 @@ impl ActiveShard {
         portions.any(|it| layers.contains(&it.layer.record.id))
     }
 
-    /// Pins as much as its place allows: all directories, and then data from the newest to the
+    /// Keeps as much as its place allows: all directories, and then data from the newest to the
     /// oldest, which is the order in which a read of the head needs them.
     pub fn pin(&mut self, chunks: &Arc<Chunks>) {
         for member in self.members.values_mut() {
@@ -171,6 +185,15 @@ impl ActiveShard {
             portions.sort_by_key(|it| (Reverse(it.layer.record.newest), it.layer.record.first));
             let room = more_bytes + if has_directories { directories } else { 0 };
             levels = levels_within(room, Vec::from_iter(portions.iter().map(|it| it.size)));
+            let mut pinned = 0;
+            for (level, portion) in levels.iter_mut().zip(&portions) {
+                pinned += portion.size.all - portion.size.directories;
+                let is_young = matches!(portion.layer.home, Home::Timeline(_))
+                    && pinned <= more_bytes / PINNED_DATA_DIVISOR;
+                if *level == Kept::All && !is_young {
+                    *level = Kept::Once;
+                }
+            }
         }
         portions.iter_mut().zip(levels).for_each(|(portion, kept)| portion.keep(chunks, kept));
         self.kept_bytes = portions.iter().map(|it| it.kept_bytes()).sum();

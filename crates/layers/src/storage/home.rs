@@ -3,6 +3,7 @@
 //! ```text
 //! <home>/manifests/0-<rank>-<generation>.<serial>-<sequence>
 //! <home>/layers/<generation>.<serial>-<layer id>
+//! <home>/layers/<generation>.<serial>-part-<id>
 //! <home>/layers/<generation>.<serial>-<anything>-upto-<LSN>
 //! ```
 //!
@@ -100,6 +101,15 @@ impl Home {
         self.prefix().join("manifests")
     }
 
+    pub fn is_manifest(self, path: &Path) -> bool {
+        path.prefix_matches(&self.manifests())
+    }
+
+    /// Whether it is the object that [`Self::objects_before`] puts to check its listing.
+    pub fn is_end_marker(path: &Path) -> bool {
+        path.filename() == Some(END_OF_LAYERS)
+    }
+
     /// Lists again past the oldest owner epoch that it has found, since one epoch's deleted
     /// manifests may be enough to hide those of the epochs before.
     async fn manifest_names(self, objects: &Objects) -> Result<BTreeSet<ManifestName>> {
@@ -128,6 +138,7 @@ impl Home {
         Ok(())
     }
 
+    /// As it is stored: a timeline's may name parts.
     pub async fn manifest(self, objects: &Objects, name: ManifestName) -> Result<Manifest> {
         let path = self.manifest_path(name);
         let bytes = objects.get(&path).await.map_err(classify)?.bytes().await.map_err(classify)?;
@@ -163,12 +174,16 @@ impl Home {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 Err(error) => return Err(error),
                 Ok(manifest) => {
-                    let verdict = Box::pin(self.check_place(objects, &manifest)).await;
-                    // Its layers may have gone because it was replaced.
+                    let verdict = Box::pin(async {
+                        self.check_place(objects, &manifest).await?;
+                        self.with_parts(objects, manifest).await
+                    });
+                    let verdict = verdict.await;
+                    // Its layers and parts may have gone because it was replaced.
                     if verdict.is_ok()
                         || Box::pin(self.newest_manifest_name(objects)).await? == newest
                     {
-                        return verdict.map(|()| Some((name, manifest)));
+                        return verdict.map(|manifest| Some((name, manifest)));
                     }
                 }
             }
@@ -271,7 +286,10 @@ impl Home {
             match self.manifest(objects, name).await {
                 Ok(manifest) => {
                     names.retain(|earlier| earlier.owner_epoch != name.owner_epoch);
-                    found.sound.extend((manifest.position > position).then_some((name, manifest)));
+                    if manifest.position > position {
+                        let whole = self.with_remaining_parts(objects, manifest).await?;
+                        found.sound.push((name, whole));
+                    }
                 }
                 Err(error) if error.kind() == ErrorKind::Damaged => found.damaged.push(name),
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
@@ -300,8 +318,7 @@ impl ManifestName {
 pub async fn layers_of(objects: &Objects, tenant: TenantId) -> Result<Vec<(TimelineId, LayerId)>> {
     let identify = |path: &Path| {
         let timeline = path.parts().nth(2)?.as_ref().parse().ok()?;
-        let id = u128::from_str_radix(split_name(path)?.1.split('-').next()?, 16).ok()?;
-        Some((timeline, LayerId(id.to_be_bytes())))
+        Some((timeline, layer_id(path)?))
     };
     let paths = list(objects, &silt_objects::tenant_prefix(tenant)).await?;
     Ok(paths.iter().filter_map(identify).collect())
@@ -317,6 +334,17 @@ pub async fn overflow_of(objects: &Objects, tenant: TenantId) -> Result<Vec<(Tim
     };
     let paths = list(objects, &silt_objects::tenant_prefix(tenant)).await?;
     Ok(paths.into_iter().filter_map(identify).collect())
+}
+
+/// Who wrote the object.
+pub fn owner_epoch_of(path: &Path) -> Option<OwnerEpoch> {
+    split_name(path).map(|(owner_epoch, _)| owner_epoch)
+}
+
+/// `None` for most objects that are no layers.
+pub fn layer_id(path: &Path) -> Option<LayerId> {
+    let id = u128::from_str_radix(split_name(path)?.1.split('-').next()?, 16).ok()?;
+    Some(LayerId(id.to_be_bytes()))
 }
 
 fn split_name(path: &Path) -> Option<(OwnerEpoch, &str)> {

@@ -92,7 +92,7 @@ impl Layer {
         let failure = match objects.get_range(&path, range).await.map_err(classify) {
             Ok(bytes) if bytes.len() as u64 == length => return Ok(bytes),
             Ok(_) => Error::unavailable("object storage cut an answer short"),
-            Err(error) if !error.is_retryable() => return Err(error),
+            Err(error) if !error.is_retryable() || silt_objects::is_slowed() => return Err(error),
             Err(error) => error,
         };
         // A range beyond the end of a truncated object fails just as an outage does.

@@ -54,6 +54,7 @@ impl Snapshot {
         let (name, manifest) = manifest.unzip();
         let manifest =
             manifest.unwrap_or(Manifest { start, position: start, ..Default::default() });
+        assert!(manifest.parts.is_empty(), "a manifest is not whole");
         if manifest.start != start {
             return Err(Error::invalid(format_args!(
                 "{home} forks at {}, not at {start}",
@@ -85,16 +86,23 @@ impl Snapshot {
 
     pub fn to_manifest(&self, start: Lsn) -> Manifest {
         Manifest {
+            runs: self.stored.iter().map(|run| run.to_record()).collect(),
+            surveys: Surveys::clone(&self.surveys),
+            ..self.to_bare_manifest(start)
+        }
+    }
+
+    /// It has no runs and no surveys.
+    pub(super) fn to_bare_manifest(&self, start: Lsn) -> Manifest {
+        Manifest {
             start,
             position: self.stored_upto,
-            runs: self.stored.iter().map(|run| run.to_record()).collect(),
             kept: Retention::clone(&self.kept),
-            surveys: Surveys::clone(&self.surveys),
             folded_upto: self.folded_upto,
             freed: KeySet::clone(&self.freed),
             last_kept: self.last_kept,
             merging: self.merging.clone(),
-            is_unsealed: false,
+            ..Manifest::default()
         }
     }
 

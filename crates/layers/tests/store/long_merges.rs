@@ -1,6 +1,6 @@
 //! A long merge is published in sections.
 
-use silt_base::{Lsn, Retention};
+use silt_base::{Change, Lsn, Retention, Value};
 use silt_layers::{Batch, Owner, Timeline};
 use tokio::time::{Duration, sleep};
 
@@ -154,4 +154,51 @@ async fn runs_that_are_not_confirmed_are_merged_whole_and_can_still_be_carried_o
     reader.refresh().await.unwrap();
     assert_pages(&reader, 0..PAGES, 5 * SEED_STEP, ends[5]).await;
     assert_eq!(reader.ingested(), ends[5]);
+}
+
+/// A cleanup claims only the runs that were stored when it began to wait for them.
+#[tokio::test(start_paused = true)]
+async fn a_cleanup_that_is_overtaken_by_later_runs_puts_none_of_their_records_in_an_image() {
+    const KEYS: u32 = 600;
+    const STALL: Duration = Duration::from_secs(600);
+    let world = World::with_image((0..KEYS).map(|it| (key(it), noise(0, PAGE_BYTES)))).await;
+    let node = world.node_with(0, |options| {
+        without_caches(options);
+        (options.tuning.section_layers, options.tuning.memtable_bytes) = (8, 64 << 20);
+    });
+    node.link.faults.lock().delay_min_ms = 10;
+    let timeline = node.root(name(1)).await;
+    let owner = node.own(&timeline).await;
+    let mut values = vec![noise(0, PAGE_BYTES); KEYS as usize];
+    let mut upload_six_runs = async |deltas_of_each_key: u32| {
+        for _ in 0..6 {
+            let mut batch = Batch::new(timeline.ingested());
+            for block in (0..KEYS * deltas_of_each_key).map(|it| it % KEYS) {
+                let (at, value) = (batch.end() + 1, &mut values[block as usize]);
+                let delta = Value::Delta(noise(at.0, 200));
+                *value = apply(key(block), Some(value.clone()), at, &delta);
+                batch.push(at, Change::Write(key(block), delta));
+            }
+            timeline.append(&batch).await.unwrap();
+            owner.upload().await.unwrap();
+        }
+    };
+    upload_six_runs(2).await;
+    let horizon = timeline.ingested() + 3 * u64::from(KEYS);
+    let retention = Retention { horizon, points: vec![] };
+    let overtake = async {
+        // The merge has its turn after the cleanup's first section.
+        while owner.cleanup_progress().done_bytes == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        node.link.faults.lock().next_put_stalls = Some(STALL);
+        quiesce().await;
+        node.link.faults.lock().next_put_stalls = None;
+        upload_six_runs(1).await;
+    };
+    tokio::join!(owner.clean(&retention), overtake).0.unwrap();
+
+    let (reader, keys) = (world.node().root(name(1)).await, Vec::from_iter((0..KEYS).map(key)));
+    let read = reader.get_many(&keys, timeline.ingested()).await.unwrap();
+    assert!(read.into_iter().map(|it| it.value).eq(values.into_iter().map(Some)));
 }

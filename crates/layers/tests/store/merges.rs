@@ -183,6 +183,19 @@ async fn ingest_that_outruns_object_storage_is_slowed_and_never_stands_still() {
 
 #[tokio::test(start_paused = true)]
 async fn the_merges_of_many_tenants_together_hold_only_eight_layers() {
+    let most = layers_that_merges_hold(&[]).await;
+    assert!((1..=8).contains(&most), "{most} layers were being put at once");
+}
+
+#[tokio::test(start_paused = true)]
+async fn merges_hold_only_two_layers_for_as_long_as_memory_is_short() {
+    let most = layers_that_merges_hold(&[20]).await;
+    assert!((1..=2).contains(&most), "{most} layers were being put at once");
+    assert!(layers_that_merges_hold(&[20, 100]).await > 4);
+}
+
+/// The most that are put at once, after the store's memory was limited to each of `percents` in turn.
+async fn layers_that_merges_hold(percents: &[u64]) -> usize {
     let node = World::new().await.node_with(0, |options| options.tuning.memtable_bytes = 64 << 20);
     let mut tenants = Vec::new();
     for number in 1..=4 {
@@ -194,6 +207,10 @@ async fn the_merges_of_many_tenants_together_hold_only_eight_layers() {
         }
         tenants.push((timeline, owner));
     }
+    for &percent in percents {
+        node.store.limit_memory(percent);
+        quiesce().await;
+    }
     node.link.faults.lock().delay_min_ms = ROUND_TRIP_MS / 2;
     futures::future::try_join_all(tenants.iter().map(|(_, owner)| owner.upload())).await.unwrap();
     let (mut most, began) = (0, Instant::now());
@@ -202,5 +219,5 @@ async fn the_merges_of_many_tenants_together_hold_only_eight_layers() {
         most = most.max(std::sync::Arc::strong_count(&node.link.faults.lock().putting) - 1);
         sleep(Duration::from_millis(1)).await;
     }
-    assert!((1..=8).contains(&most), "{most} layers were being put at once");
+    most
 }

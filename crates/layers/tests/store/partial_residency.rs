@@ -218,3 +218,31 @@ async fn whatever_is_written_the_pins_fit_and_what_is_reported_as_kept_arrives()
     });
     assert_eq!(node.store.residency_totals().resident_bytes, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn old_pages_that_are_read_take_the_place_of_newer_ones_that_are_not() {
+    let keys = Vec::from_iter((0..30_000).map(key));
+    for format in in_both_formats([256 << 10, 20_000]) {
+        let (world, image_bytes) = imported(&keys, format).await;
+        // They take half of the disk, and are the last that a download would get to.
+        let (disk, hot) = (image_bytes / 2, &keys[22_500..]);
+        let mut node = node_with_disk(&world, disk);
+        let (timeline, held) = activate(&node, name(1)).await;
+        let downloaded = gets_of_each(&node, &timeline, keys[..5000].iter().step_by(5)).await;
+        assert_eq!(downloaded.iter().sum::<u64>(), 0);
+        gets_of_each(&node, &timeline, hot.iter().step_by(5)).await;
+        drop(timeline);
+
+        for _ in 0..2 {
+            let before = node.link.faults.lock().gets;
+            let (timeline, still_held) = activate(&node, name(1)).await;
+            assert_eq!(still_held, held);
+            assert!(node.link.faults.lock().gets - before <= 1, "only a manifest may be read");
+            let gets = gets_of_each(&node, &timeline, hot.iter().step_by(5)).await;
+            assert_eq!(gets.iter().sum::<u64>(), 0, "in layers of {format:?}");
+            drop(timeline);
+            node.store.shed();
+            node = node.restart(disk);
+        }
+    }
+}

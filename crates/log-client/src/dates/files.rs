@@ -37,8 +37,8 @@ const DATES_PER_FILE: usize = 100_000;
 const GATHERING_MAX: Duration = Duration::from_secs(10);
 
 pub(super) struct DateFiles<'a> {
-    objects: &'a Objects,
-    prefix: Path,
+    pub objects: &'a Objects,
+    pub prefix: Path,
 }
 
 impl<'a> DateFiles<'a> {
@@ -66,7 +66,7 @@ impl<'a> DateFiles<'a> {
     }
 
     /// `dates` ascend and leave no gap.
-    async fn put(&self, dates: &[Date]) -> Result<()> {
+    pub async fn put(&self, dates: &[Date]) -> Result<()> {
         let Some(summary) = summary(dates) else { return Ok(()) };
         let path = self.path(&summary);
         self.objects.put(&path, encode(&path, dates).into()).await.map(drop).map_err(classify)
@@ -78,13 +78,9 @@ impl<'a> DateFiles<'a> {
         self.objects.put(&path, encode(&path, &[]).into()).await.map(drop).map_err(classify)
     }
 
-    /// The summaries of the objects that end after `lsn`, by ascending end.
-    pub async fn list_after(&self, lsn: Lsn) -> Result<Vec<Date>> {
-        let paths = silt_objects::list(self.objects, &self.prefix).await?;
-        let mut summaries = Vec::from_iter(paths.iter().filter_map(summary_in));
-        summaries.retain(|it| it.wal.end > lsn);
-        summaries.sort_unstable_by_key(|it| (it.wal.end, it.wal.start, it.latest));
-        Ok(summaries)
+    /// The summaries of all objects, by ascending end, without the help of the index.
+    pub async fn list_all(&self) -> Result<Vec<Date>> {
+        Ok(summaries_in(&silt_objects::list(self.objects, &self.prefix).await?))
     }
 
     /// The end of the newest object, once that is sure to last. A listing alone would not prove it.
@@ -107,12 +103,14 @@ impl<'a> DateFiles<'a> {
 
     /// Deletes the objects that date no kept LSN. The first stays, to show where unstamped WAL ends.
     pub async fn discard(&self, kept: &Retention) -> Result<()> {
-        let is_needless = |Date { wal, .. }: &&Date| {
+        let is_needless = |Date { wal, .. }: &mut Date| {
             wal.end < kept.horizon && !kept.points.iter().any(|&it| wal.start < it && it <= wal.end)
         };
-        let all = self.list_after(Lsn::ZERO).await?;
-        let needless = all.iter().skip(1).filter(is_needless);
-        delete_all(self.objects, needless.map(|it| self.path(it)).collect()).await
+        let mut summaries = self.list_all().await?;
+        let listed = summaries.len();
+        let needless = summaries.extract_if(listed.min(1).., is_needless);
+        delete_all(self.objects, needless.map(|it| self.path(&it)).collect()).await?;
+        self.prune_index(listed, &summaries).await
     }
 
     fn path(&self, Date { wal, earliest, latest }: &Date) -> Path {
@@ -131,6 +129,13 @@ pub(super) fn summary(dates: &[Date]) -> Option<Date> {
     })
 }
 
+/// By ascending end.
+pub(super) fn summaries_in(paths: &[Path]) -> Vec<Date> {
+    let mut summaries = Vec::from_iter(paths.iter().filter_map(summary_in));
+    summaries.sort_unstable_by_key(|it| (it.wal.end, it.wal.start, it.latest));
+    summaries
+}
+
 fn summary_in(path: &Path) -> Option<Date> {
     let fields =
         newest_first::label(path).split('-').map(|digits| u64::from_str_radix(digits, 16).ok());
@@ -140,7 +145,7 @@ fn summary_in(path: &Path) -> Option<Date> {
     Some(Date { wal: Lsn(start)..Lsn(end), earliest: WallTime(earliest), latest: WallTime(latest) })
 }
 
-fn header(path: &Path, body: &[u8]) -> Vec<u8> {
+pub(super) fn header(path: &Path, body: &[u8]) -> Vec<u8> {
     let mut header = MAGIC.to_vec();
     header.put_u32_le(VERSION);
     header.extend(seal::of(path, body));
@@ -161,21 +166,29 @@ pub(crate) fn check(_: TimelineId, path: &Path, object: Bytes) -> Result<()> {
     summary_in(path).map_or(Ok(()), |summary| decode(path, summary.wal, &object).map(drop))
 }
 
-fn decode(path: &Path, wal: Range<Lsn>, object: &[u8]) -> Result<Vec<Date>> {
+/// What follows a sound header.
+pub(super) fn unsealed<'a>(path: &Path, object: &'a [u8]) -> Result<&'a [u8]> {
     let version = object.strip_prefix(MAGIC).and_then(<[u8]>::first_chunk).copied();
     if let Some(version) = version.map(u32::from_le_bytes).filter(|&version| version != VERSION) {
         return Err(Error::damaged(format_args!("dates of WAL have the unknown format {version}")));
     }
     let (found, body) = object.split_at(HEADER_BYTES.min(object.len()));
-    let rows = postcard::from_bytes::<Vec<(u64, i64, u64)>>(body).ok();
-    let rows = rows.filter(|_| found == header(path, body));
+    (found == header(path, body)).then_some(body).ok_or_else(damaged)
+}
+
+fn damaged() -> Error {
+    Error::damaged("dates of WAL are damaged")
+}
+
+fn decode(path: &Path, wal: Range<Lsn>, object: &[u8]) -> Result<Vec<Date>> {
+    let rows: Vec<(u64, i64, u64)> =
+        postcard::from_bytes(unsealed(path, object)?).map_err(|_| damaged())?;
     let (mut end, mut earliest) = (wal.start, WallTime::MIN);
     let date = |(bytes, step, width)| {
         let start = end;
         (end, earliest) = (end + bytes, WallTime(earliest.0.wrapping_add_signed(step)));
         Date { wal: start..end, earliest, latest: WallTime(earliest.0.saturating_add(width)) }
     };
-    let rows = rows.ok_or_else(|| Error::damaged("dates of WAL are damaged"))?;
     Ok(rows.into_iter().map(date).collect())
 }
 

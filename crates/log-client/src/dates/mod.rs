@@ -2,12 +2,14 @@
 //! and [`files`] in object storage afterwards.
 
 mod files;
+mod index;
 
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
+use object_store::path::Path;
 use silt_base::{Error, Lsn, Member, Membership, Result, Retention};
 use silt_consensus::TimelineState;
 use silt_consensus::dates::{self, Date, StampReport, WallTime};
@@ -22,6 +24,9 @@ use crate::log::{CALL_TIMEOUT, COURTESY_TIMEOUT};
 /// How many objects, and how many rounds of reports, a lookup holds date by date. A hostile writer
 /// can make all of them seem to need that. The narrowest are chosen, since they tell the most.
 const DETAILED_MAX: usize = 8;
+
+/// The index is extended after one in so many stores. A lookup can use it while it lacks under 1,000.
+const STORES_PER_INDEX: u32 = 100;
 
 /// Whose stamps are enough to date WAL.
 #[derive(Clone, Copy)]
@@ -122,6 +127,16 @@ impl Log {
         objects: &Objects,
     ) -> Result<()> {
         self.copy_dates(self, wal, witnesses, objects).await
+    }
+
+    /// Call it after storing dates, from [`silt_base::ClusterVersion::PRIMARIES`] on. Now and then it
+    /// brings their index up to date. A failure only makes lookups slower.
+    pub async fn tend_index_of_dates(&self, objects: &Objects) {
+        if rand::random_ratio(1, STORES_PER_INDEX)
+            && let Err(error) = DateFiles::of(self, objects).extend_index().await
+        {
+            tracing::warn!(timeline = %self.timeline, %error, "cannot index the dates of WAL");
+        }
     }
 
     /// Stores them as those of `heir`, which has a copy of that WAL.
@@ -244,6 +259,15 @@ impl Log {
         silent.extend(awaited);
         reports
     }
+}
+
+/// How many objects `folder` holds, if it is a timeline's folder of dates.
+pub async fn count_date_objects(objects: &Objects, folder: &Path) -> Result<Option<u64>> {
+    if folder.filename() != Some(FOLDER) {
+        return Ok(None);
+    }
+    let files = DateFiles { objects, prefix: folder.clone() };
+    Ok(Some(files.list_after(Lsn::ZERO).await?.len() as u64))
 }
 
 fn width(date: &Date) -> Duration {

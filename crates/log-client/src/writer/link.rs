@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use silt_base::{Error, Membership, NodeName, Result};
 use silt_consensus::{Action, Reply, Request, RequestId};
 use silt_wire::protocol::log::{POLL_PROTOCOL, WRITER_PROTOCOL};
+use silt_wire::transport::{Outgoing, Version};
 use silt_wire::{Protocol, Receiver, channel};
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
@@ -186,14 +187,17 @@ impl Connection {
     }
 
     async fn connect_and_listen(&self) -> Result<()> {
-        let stream = self.log.dialer.dial(self.node, self.protocol).await?.stream;
+        let Outgoing { stream, version } = self.log.dialer.dial(self.node, self.protocol).await?;
+        // Only traffic between zones costs money.
+        let compresses = version >= Version::COMPRESSED_WAL
+            && self.log.dialer.directory().is_in_another_zone(self.node);
         let (sender, mut replies): (_, Receiver<Reply>) = channel(stream);
         if self.protocol == WRITER_PROTOCOL
             && let Some(writer) = self.writer.get().and_then(Weak::upgrade)
         {
             writer.state.lock().proposer.note_new_connection(self.node);
         }
-        *self.outbox.lock() = Some(Outbox::new(sender.clone(), self.runtime.clone()));
+        *self.outbox.lock() = Some(Outbox::new(sender.clone(), self.runtime.clone(), compresses));
         let has_missed_requests = self.writer.initialized();
         let Some(writer) = self.writer.wait().await.upgrade() else { return Ok(()) };
         if has_missed_requests {

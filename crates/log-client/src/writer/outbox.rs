@@ -16,11 +16,14 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 /// From here on, sending an append three times takes longer than waking a thread.
 const BULK_BYTES_MIN: usize = 32 << 10;
+/// Less WAL than this hardly shrinks.
+const COMPRESSED_BYTES_MIN: usize = 1 << 10;
 
 /// Keeps requests in order. Dropping it loses none.
 pub(super) struct Outbox {
     sender: Sender<Envelope>,
     runtime: Handle,
+    compresses: bool,
     /// To the task, which the first bulk append starts. The proposer's window limits it.
     queue: Option<UnboundedSender<Envelope>>,
     /// The requests that the task has not finished sending. No other may pass them.
@@ -28,17 +31,14 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(sender: Sender<Envelope>, runtime: Handle) -> Self {
-        Self { sender, runtime, queue: None, queued: Arc::default() }
+    pub fn new(sender: Sender<Envelope>, runtime: Handle, compresses: bool) -> Self {
+        Self { sender, runtime, compresses, queue: None, queued: Arc::default() }
     }
 
     /// A failure closes the connection, so whoever reads the replies learns of it.
     pub fn send(&mut self, envelope: Envelope) {
-        let action = &envelope.request.action;
-        let is_bulk =
-            matches!(action, Action::Append { bytes, .. } if bytes.len() >= BULK_BYTES_MIN);
-        if !is_bulk && self.queued.load(SeqCst) == 0 {
-            return drop(self.sender.send(&envelope));
+        if wal_bytes(&envelope) < BULK_BYTES_MIN && self.queued.load(SeqCst) == 0 {
+            return transmit(&self.sender, &envelope, self.compresses);
         }
         self.queued.fetch_add(1, SeqCst);
         let queue = self.queue.take().unwrap_or_else(|| self.start_task());
@@ -51,16 +51,31 @@ impl Outbox {
     }
 
     fn start_task(&self) -> UnboundedSender<Envelope> {
-        let (sender, queued) = (self.sender.clone(), self.queued.clone());
+        let (sender, queued, compresses) =
+            (self.sender.clone(), self.queued.clone(), self.compresses);
         let (queue, mut envelopes) = unbounded_channel();
         self.runtime.spawn(async move {
             while let Some(envelope) = envelopes.recv().await {
-                let _ = sender.send(&envelope);
+                transmit(&sender, &envelope, compresses);
                 queued.fetch_sub(1, SeqCst);
             }
         });
         queue
     }
+}
+
+fn wal_bytes(envelope: &Envelope) -> usize {
+    match &envelope.request.action {
+        Action::Append { bytes, .. } => bytes.len(),
+        _ => 0,
+    }
+}
+
+fn transmit(sender: &Sender<Envelope>, envelope: &Envelope, compresses: bool) {
+    let _ = match compresses && wal_bytes(envelope) >= COMPRESSED_BYTES_MIN {
+        true => sender.send_compressed(envelope),
+        false => sender.send(envelope),
+    };
 }
 
 #[cfg(test)]
@@ -76,10 +91,27 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let ours = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (sender, _) = channel::<Envelope, ()>(Stream::Left(ours));
-        let (replies, receiver) =
+        let (replies, mut receiver) =
             channel::<(), _>(Stream::Left(listener.accept().await.unwrap().0));
         drop(replies);
-        (Outbox::new(sender, Handle::current()), receiver)
+        receiver.take_compressed();
+        (Outbox::new(sender, Handle::current(), true), receiver)
+    }
+
+    #[tokio::test]
+    async fn wal_is_compressed_only_for_an_acceptor_that_is_to_get_it_so() {
+        use tokio::io::AsyncReadExt;
+        for (compresses, expected) in [(false, 1_000_000..1_100_000), (true, 1..10_000)] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let ours = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let (sender, _) = channel::<Envelope, ()>(Stream::Left(ours));
+            let mut outbox = Outbox::new(sender, Handle::current(), compresses);
+            [20_000, 980_000].into_iter().for_each(|length| outbox.send(append(length)));
+            drop(outbox);
+            let (mut theirs, _) = listener.accept().await.unwrap();
+            let sent = theirs.read_to_end(&mut Vec::new()).await.unwrap();
+            assert!(expected.contains(&sent), "{sent} bytes");
+        }
     }
 
     fn append(length: usize) -> Envelope {

@@ -1,9 +1,10 @@
 //! Sessions with the source and with the branch that is loaded.
 
+mod libpq;
 mod settings;
 mod tls;
 
-use std::process::Stdio;
+use std::process::{Output, Stdio};
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 
@@ -12,25 +13,11 @@ use silt_base::{Context, Error, Result};
 use silt_postgres::Binaries;
 use tokio::process::Command;
 use tokio_postgres::config::SslMode;
-use tokio_postgres::{Client, Config, SimpleQueryMessage};
+use tokio_postgres::{Client, SimpleQueryMessage};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::settings::Settings;
 use crate::printable;
-
-/// The variables that stand in for settings, as in libpq.
-const VARIABLES: [(&str, &str); 10] = [
-    ("host", "PGHOST"),
-    ("port", "PGPORT"),
-    ("user", "PGUSER"),
-    ("password", "PGPASSWORD"),
-    ("dbname", "PGDATABASE"),
-    ("sslmode", "PGSSLMODE"),
-    ("sslrootcert", "PGSSLROOTCERT"),
-    ("sslcert", "PGSSLCERT"),
-    ("sslkey", "PGSSLKEY"),
-    ("channel_binding", "PGCHANNELBINDING"),
-];
 
 /// Makes both sides spell values alike and in full, whatever is set for their roles and databases.
 /// With `row_security` off, a query that a policy would thin fails instead.
@@ -71,20 +58,30 @@ impl FromStr for Server {
 }
 
 impl Server {
-    /// A user's own server, for which libpq's variables give what `text` does not.
-    pub fn of_user(text: &str, database: Option<&str>) -> Result<Self> {
-        let Self(mut settings) = text.parse()?;
-        settings.extend(database.map(|name| ("dbname".into(), name.into())));
-        for (key, variable) in VARIABLES {
-            if let Some(value) = std::env::var(variable).ok().filter(|it| !it.is_empty()) {
-                settings.entry(key.into()).or_insert(value);
+    /// A user's own server, for which libpq's files and variables give what `text` does not. Of
+    /// several, it is the one that `psql` chooses.
+    pub async fn of_user(text: &str, database: Option<&str>) -> Result<Self> {
+        let mut server: Self = text.parse()?;
+        server.0.extend(database.map(|name| ("dbname".into(), name.into())));
+        libpq::complete(&mut server.0)?;
+        if libpq::leave_a_choice(&server.0) {
+            let output = server.psql(&[r"\echo :HOST", r"\echo :PORT", r"\echo :USER"]).await?;
+            let [printed, complaint] =
+                [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+            match Vec::from_iter(printed.lines()).try_into() {
+                Ok(reached) => libpq::pin(&mut server.0, reached),
+                Err(_) => {
+                    return Err(Error::unavailable(format_args!(
+                        "connecting to the source: {}",
+                        complaint.trim()
+                    )));
+                }
             }
         }
-        // Anybody can get a certificate from one of the system's authorities.
-        if settings.get("sslrootcert").is_some_and(|it| it == "system") {
-            settings.insert("sslmode".into(), "verify-full".into());
+        if !server.0.contains_key("password") {
+            server.0.extend(libpq::filed_password(&server.0).map(|it| ("password".into(), it)));
         }
-        Ok(Self(settings))
+        Ok(server)
     }
 
     pub(crate) fn with(&self, key: &str, value: &str) -> Self {
@@ -95,14 +92,17 @@ impl Server {
 
     /// Whether its files can be copied, which takes a replication connection.
     pub async fn allows_base_backup(&self) -> Result<bool> {
+        Ok(self.with("replication", "true").psql(&["IDENTIFY_SYSTEM"]).await?.status.success())
+    }
+
+    async fn psql(&self, commands: &[&str]) -> Result<Output> {
         // The password is kept out of the list of processes.
-        let Self(settings) = self.with("replication", "true");
-        let public = settings::write(settings.iter().filter(|(key, _)| *key != "password"));
-        let mut psql = Command::new(Binaries::installed()?[0].path("psql"));
-        psql.args(["--no-password", "--dbname", &public]).stdin(Stdio::null());
-        psql.envs(settings.get("password").map(|it| ("PGPASSWORD", it))).kill_on_drop(true);
-        let asked = psql.args(["--no-psqlrc", "--command", "IDENTIFY_SYSTEM"]).output().await;
-        Ok(asked.context("psql")?.status.success())
+        let public = settings::write(self.0.iter().filter(|(key, _)| *key != "password"));
+        let newest = Binaries::installed()?.into_iter().max_by_key(Binaries::version);
+        let mut psql = Command::new(newest.expect("there is at least one").path("psql"));
+        psql.args(["--no-password", "--no-psqlrc", "--dbname", &public]).stdin(Stdio::null());
+        psql.envs(self.0.get("password").map(|it| ("PGPASSWORD", it))).kill_on_drop(true);
+        psql.args(commands.iter().flat_map(|it| ["--command", it])).output().await.context("psql")
     }
 
     /// Logs in, sends nothing, and returns when the server hangs up.
@@ -122,8 +122,7 @@ impl Server {
 
     /// A session in which nothing has run.
     pub(crate) async fn log_in(&self) -> Result<Session> {
-        let plain = self.0.iter().filter(|(key, _)| !tls::SETTINGS.contains(&key.as_str()));
-        let mut config: Config = settings::write(plain).parse().map_err(failure)?;
+        let mut config = libpq::config(&self.0)?;
         config.ssl_mode(match self.0.get("sslmode").map(String::as_str) {
             Some("disable") => SslMode::Disable,
             None | Some("allow" | "prefer") => SslMode::Prefer,

@@ -9,6 +9,7 @@ use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_t
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
+use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
 use silt_base::{Context, Error, Result};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -18,14 +19,20 @@ use x509_cert::ext::pkix::SubjectAltName;
 use x509_cert::ext::pkix::name::GeneralName;
 use x509_cert::{Certificate, TbsCertificate};
 
+use super::libpq::in_home;
 use super::settings::Settings;
 
 /// The settings that [`connector`] takes care of.
-pub const SETTINGS: [&str; 4] = ["sslmode", "sslrootcert", "sslcert", "sslkey"];
+#[rustfmt::skip]
+pub const SETTINGS: [&str; 8] = [
+    "sslmode", "sslrootcert", "sslcert", "sslkey", "sslcertmode", "sslsni",
+    "ssl_min_protocol_version", "ssl_max_protocol_version",
+];
 
 pub fn connector(settings: &Settings) -> Result<MakeRustlsConnect> {
-    let [mode, authorities, certificate, key] = SETTINGS.map(|it| settings.get(it).map(|it| &**it));
-    let usual = std::env::home_dir().map(|home| home.join(".postgresql/root.crt"));
+    let [mode, authorities, certificate, key, certificate_mode, sni, oldest, newest] =
+        SETTINGS.map(|it| settings.get(it).map(|it| &**it));
+    let usual = in_home(".postgresql/root.crt");
     let roots = match (mode, authorities) {
         (Some("disable"), _) => None,
         (_, Some("system")) => Some(rustls_native_certs::load_native_certs().certs),
@@ -37,18 +44,35 @@ pub fn connector(settings: &Settings) -> Result<MakeRustlsConnect> {
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let algorithms = provider.signature_verification_algorithms;
     let verifier = Verifier { roots, checks_name: mode == Some("verify-full"), algorithms };
-    let builder =
-        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-    let builder = builder.map_err(Error::internal)?.dangerous();
-    let builder = builder.with_custom_certificate_verifier(Arc::new(verifier));
-    Ok(MakeRustlsConnect::new(match certificate.zip(key) {
+    let is_allowed = |name: &str| {
+        let [oldest, newest] = [oldest, newest].map(|it| it.unwrap_or(name).to_lowercase());
+        (&*oldest..=&*newest).contains(&name)
+    };
+    let versions = [("tlsv1.2", &TLS12), ("tlsv1.3", &TLS13)].into_iter();
+    let versions = Vec::from_iter(versions.filter(|(name, _)| is_allowed(name)).map(|(_, it)| it));
+    let builder = ClientConfig::builder_with_provider(provider).with_protocol_versions(&versions);
+    let builder = builder.map_err(|_| Error::invalid("the URL allows neither TLS 1.2 nor 1.3"))?;
+    let builder = builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier));
+    let own = |given: Option<&str>, usual| {
+        given.map(PathBuf::from).or_else(|| in_home(usual).filter(|path| path.exists()))
+    };
+    let own =
+        own(certificate, ".postgresql/postgresql.crt").zip(own(key, ".postgresql/postgresql.key"));
+    let mut config = match own.filter(|_| ![mode, certificate_mode].contains(&Some("disable"))) {
         Some((certificate, file)) => {
-            let key = PrivateKeyDer::from_pem_file(file).map_err(Error::invalid).context(file)?;
-            let chain = certificates(certificate.into())?;
-            builder.with_client_auth_cert(chain, key).map_err(Error::invalid)?
+            let key = PrivateKeyDer::from_pem_file(&file)
+                .map_err(Error::invalid)
+                .context(file.display())?;
+            builder
+                .with_client_auth_cert(certificates(certificate)?, key)
+                .map_err(Error::invalid)?
         }
         None => builder.with_no_client_auth(),
-    }))
+    };
+    config.enable_sni = sni != Some("0");
+    // `sslnegotiation=direct` needs it.
+    config.alpn_protocols = vec![b"postgresql".to_vec()];
+    Ok(MakeRustlsConnect::new(config))
 }
 
 fn certificates(file: PathBuf) -> Result<Vec<CertificateDer<'static>>> {

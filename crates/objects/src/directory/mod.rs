@@ -150,9 +150,9 @@ impl ObjectStore for Directory {
             PutMode::Create => false,
             PutMode::Update(_) => return unsupported(),
         };
-        let path = path.clone();
+        let (path, length) = (path.clone(), bytes.content_length());
         let stored = self.request(move |directory| directory.store(&path, &bytes, may_replace));
-        stored.await.inspect_err(crate::refused_writes::note)?;
+        stored.await.inspect_err(|error| crate::refused_writes::note(error, length))?;
         Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
     }
 

@@ -2,6 +2,7 @@
 
 mod endpoints;
 mod listings;
+mod refusals;
 mod slow_links;
 
 use std::fs;

@@ -44,15 +44,20 @@ async fn trickle(mut socket: TcpStream) -> std::io::Result<()> {
 
 async fn listen() -> (TcpListener, Objects) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let objects = open(&listener.local_addr().unwrap().to_string(), http::connector());
+    (listener, objects)
+}
+
+fn open(address: &str, connector: impl HttpConnector) -> Objects {
     let builder = AmazonS3Builder::new()
         .with_client_options(ClientOptions::new().with_timeout(TIMEOUT).with_allow_http(true))
-        .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+        .with_endpoint(format!("http://{address}"))
         .with_bucket_name("bucket")
         .with_access_key_id("key")
         .with_secret_access_key("secret")
         .with_retry(RetryConfig { max_retries: 0, ..Default::default() })
-        .with_http_connector(http::connector());
-    (listener, Arc::new(builder.build().unwrap()))
+        .with_http_connector(connector);
+    Arc::new(builder.build().unwrap())
 }
 
 #[tokio::test]
@@ -130,4 +135,35 @@ async fn a_large_put_lands_soon_after_an_outage_of_any_length() {
         outage.is_over.store(true, Relaxed);
         tokio::time::timeout(4 * TIMEOUT, put).await.expect("it still waits").unwrap();
     }
+}
+
+/// Too slow for any large body.
+#[derive(Clone, Debug)]
+struct Narrow;
+
+impl HttpConnector for Narrow {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(Self))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Narrow {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if request.body().content_length() > STEP_BYTES {
+            std::future::pending::<()>().await;
+        }
+        let mut response = HttpResponse::new(String::new().into());
+        response.headers_mut().insert("etag", 1.into());
+        Ok(response)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_ran_out_of_time_brings_no_large_probe_onto_the_link() {
+    let objects = open("127.0.0.1:1", timeouts::Connector(Narrow));
+    let layer = vec![0; STEPS * STEP_BYTES];
+    let error = objects.put(&"layer".into(), layer.into()).await.unwrap_err();
+    refused_writes::note(&error, STEPS * STEP_BYTES);
+    check_writes(&objects).await.unwrap();
 }

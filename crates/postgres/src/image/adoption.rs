@@ -2,20 +2,16 @@
 //!
 //! It is recovered and checked, and gets Silt's roles. Its superusers become ordinary roles.
 
-use std::fs;
-use std::io::ErrorKind;
-use std::os::unix::fs::PermissionsExt;
-
-use silt_base::{Context, Error, Lsn, Result};
+use silt_base::{Context, Error, Result};
 
 use super::contents::{Contents, path_of};
 use super::roles::{ADMIN_IS_TAKEN, ADMIN_ROLE, APP_IS_USED};
 use super::sanitizer::{self, REFUSE_INIT_FORKS, Subject, SuperuserAccess};
-use super::staging::{RECOVERY_SIGNAL, ROLES, STANDBY_SIGNAL, StagingDirectory, TEMPLATE_DATABASE};
-use super::{APP_DATABASE, Sanitizer, checksums};
+use super::staging::{ROLES, StagingDirectory, TEMPLATE_DATABASE};
+use super::{APP_DATABASE, Sanitizer, checksums, recovery};
 use crate::RelationFile;
-use crate::directory::control::ControlFile;
 use crate::directory::path::PREPARED;
+use crate::passwords::{IMPORTABLE, SourcePassword};
 
 const SKIP_BUILT_IN_OIDS: &str = include_str!("sql/skip_built_in_oids.sql");
 const TRY_COLLATIONS: &str = include_str!("sql/try_collations.sql");
@@ -23,9 +19,6 @@ const ADVANCE_SEQUENCES: &str = include_str!("sql/advance_sequences.sql");
 
 /// The database that clients expect to find.
 const MAINTENANCE_DATABASE: &str = "postgres";
-/// These would have Postgres wait for more log, or follow links out of the copy.
-const LEFT_BEHIND: [&str; 4] =
-    [STANDBY_SIGNAL, RECOVERY_SIGNAL, "tablespace_map", "postmaster.pid"];
 
 /// Postgres gives its first role the OID 10.
 const LATER_ADMIN: &str = "SELECT rolname FROM pg_authid WHERE rolname = 'admin' AND oid <> 10";
@@ -48,13 +41,26 @@ pub struct Adopted {
     tables: u64,
 }
 
-/// Recovers a standby as far as it had `applied`. Also returns each privilege, secret or stray segment that was left behind.
+/// What has become of a copy.
+pub struct Adoption {
+    pub databases: Vec<Adopted>,
+    /// Each privilege, secret or stray segment that was left behind.
+    pub removed: Vec<String>,
+    /// Those for which the copy now has placeholders.
+    pub passwords: Vec<SourcePassword>,
+}
+
+/// `was_standby` is for a copy that has been promoted already.
 pub fn adopt(
     staging: &StagingDirectory,
-    applied: Option<Lsn>,
+    was_standby: bool,
+    keeps_passwords: bool,
     sanitizer: &mut Sanitizer,
-) -> Result<(Vec<Adopted>, Vec<String>)> {
-    let control = make_startable(staging, applied).context("recovering the copy")?;
+) -> Result<Adoption> {
+    let recovered = recovery::recover(staging, None);
+    let started =
+        recovered.and_then(|it| staging.execute(TEMPLATE_DATABASE, "").and(Ok(it.source)));
+    let control = started.context("recovering the copy")?;
     if control.has_data_checksums {
         checksums::check_copy(&staging.tree()?, staging.binaries.version())?;
     }
@@ -65,6 +71,7 @@ pub fn adopt(
     {
         return Err(Error::invalid(format_args!("the source has a role admin: {ADMIN_IS_TAKEN}")));
     }
+    let passwords = if keeps_passwords { take_passwords(staging)? } else { Vec::new() };
     let is_app_free = !is_app_used(staging)?;
     staging.execute(
         TEMPLATE_DATABASE,
@@ -85,14 +92,39 @@ pub fn adopt(
         counted.push(Adopted { name, tables });
     }
     removed.extend(sanitizer.sanitize(staging, Subject::Import { is_app_free })?);
-    if control.is_standby {
+    if control.is_standby || was_standby {
         for database in staging.rows(TEMPLATE_DATABASE.as_bytes(), "", sanitizer::DATABASES)? {
             staging.run_script(&database, ADVANCE_SEQUENCES)?;
         }
     }
     let orphans = drop_orphaned_strays(staging)?;
     drop_dead_secrets(staging)?;
-    Ok((counted, removed.into_iter().map(|change| change.line).chain(orphans).collect()))
+    let removed = removed.into_iter().map(|change| change.line).chain(orphans).collect();
+    Ok(Adoption { databases: counted, removed, passwords })
+}
+
+/// Must come while the source's superusers still are such. The sanitizer then removes the dead rows.
+fn take_passwords(staging: &StagingDirectory) -> Result<Vec<SourcePassword>> {
+    let query = format!(
+        "SELECT concat_ws(' ', oid, rolpassword, rolname) FROM pg_authid WHERE {IMPORTABLE}"
+    );
+    let (mut passwords, mut script) = (Vec::new(), "SET search_path = pg_catalog;\n\n".to_owned());
+    for row in staging.rows(TEMPLATE_DATABASE.as_bytes(), "", &query)? {
+        let [id, verifier, role] = Vec::from_iter(row.splitn(3, |byte| *byte == b' '))[..] else {
+            continue;
+        };
+        let id: u32 = String::from_utf8_lossy(id).parse().map_err(Error::internal)?;
+        let password = SourcePassword::new(role, String::from_utf8_lossy(verifier).into());
+        script += &format!(
+            "UPDATE pg_authid SET rolpassword = '{}' WHERE oid = '{id}';\n\n",
+            password.placeholder
+        );
+        passwords.push(password);
+    }
+    if !passwords.is_empty() {
+        staging.execute(TEMPLATE_DATABASE, &script)?;
+    }
+    Ok(passwords)
 }
 
 fn is_app_used(staging: &StagingDirectory) -> Result<bool> {
@@ -180,32 +212,6 @@ pub fn choose_database(
         let wanted = wanted.unwrap_or_default();
         Error::invalid(format_args!("the source has no database {wanted:?}, only {names:?}"))
     })
-}
-
-/// Returns the control file as the source had it.
-fn make_startable(staging: &StagingDirectory, applied: Option<Lsn>) -> Result<ControlFile> {
-    let data = staging.data();
-    let was_to_follow = data.join(STANDBY_SIGNAL).try_exists()?;
-    for name in LEFT_BEHIND {
-        match fs::remove_file(data.join(name)) {
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
-            _ => {}
-        }
-    }
-    let slots = data.join("pg_replslot");
-    if slots.try_exists()? {
-        fs::remove_dir_all(&slots)?;
-    }
-    fs::create_dir(slots)?;
-    fs::set_permissions(&data, fs::Permissions::from_mode(0o700))?;
-
-    let file = staging.configure()?;
-    staging.binaries.account().take(&data)?;
-    if file.is_standby || was_to_follow {
-        staging.promote(applied)?;
-    }
-    staging.execute(TEMPLATE_DATABASE, "")?;
-    Ok(file)
 }
 
 /// Fails if some are not there, or need a locale that is not.

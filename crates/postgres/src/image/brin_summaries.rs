@@ -13,6 +13,7 @@ use crate::page::{Field, HEADER_BYTES, PAGE_BYTES, header};
 
 const SPECIAL_START: usize = PAGE_BYTES - 8;
 const PAGE_TYPE: Field<u16> = Field::at(PAGE_BYTES - 2);
+pub const BRIN_PAGETYPE_META: u16 = 0xF091;
 const BRIN_PAGETYPE_REGULAR: u16 = 0xF093;
 /// `BrinMetaPageData`.
 const MAGIC: Field<u32> = Field::at(HEADER_BYTES);
@@ -24,11 +25,15 @@ const REVMAP_PAGE_MAXITEMS: u32 = ((SPECIAL_START - HEADER_BYTES) / TID_BYTES) a
 const LINE_POINTER_BYTES: usize = 4;
 const LP_OFF: u32 = (1 << 15) - 1;
 
+/// Whether [`drop_orphans`] may read or change it.
+pub fn is_brin(page: &[u8]) -> Result<bool> {
+    Ok(usize::from(header::SPECIAL.read(page)?) == SPECIAL_START
+        && (BRIN_PAGETYPE_META..=BRIN_PAGETYPE_REGULAR).contains(&PAGE_TYPE.read(page)?))
+}
+
 /// Leaves `page`, of the file at `path`, as it is unless it holds such summaries.
 pub fn drop_orphans(tree: &Tree, path: &str, own_block: u32, page: &mut [u8]) -> Result<()> {
-    if usize::from(header::SPECIAL.read(page)?) != SPECIAL_START
-        || PAGE_TYPE.read(page)? != BRIN_PAGETYPE_REGULAR
-    {
+    if !is_brin(page)? || PAGE_TYPE.read(page)? != BRIN_PAGETYPE_REGULAR {
         return Ok(());
     }
     // What the map has beyond the first segment counts as blank, which is safe.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use silt_base::{Context, Error, Key, Lsn, PostgresVersion, Result, planted};
 
 use super::locks;
+use super::stash::Note;
 use super::tree::Tree;
 use super::unlogged::is_reset;
 use crate::directory::LOADED_DIRECTORIES_MAX;
@@ -335,10 +336,11 @@ impl<'a> Contents<'a> {
 
     /// A base backup can have a segment of a table that a vacuum has shortened meanwhile.
     fn is_blank(&self, file: RelationPath, pages: u32) -> Result<bool> {
-        let (file, mut page) = (self.tree.file(&path_of(file, self.version))?, [0; PAGE_BYTES]);
-        for block in 0..u64::from(pages) {
-            file.read_exact_at(&mut page, block * PAGE_BYTES as u64)?;
-            if page != [0; PAGE_BYTES] && !is_empty_heap_page(&page)? {
+        let (path, mut page) = (path_of(file, self.version), [0; PAGE_BYTES]);
+        let (file, notes) = (self.tree.file(&path)?, self.tree.originals.notes(&path)?);
+        for index in 0..pages {
+            file.read_exact_at(&mut page, u64::from(index) * PAGE_BYTES as u64)?;
+            if !notes.get(index).map_or(is_blank_page(&page)?, Note::is_blank) {
                 return Ok(false);
             }
         }
@@ -366,6 +368,10 @@ impl<'a> Contents<'a> {
                 && (1..PAGE_BYTES).contains(&u16::from_le_bytes(special).into())
         })
     }
+}
+
+pub fn is_blank_page(page: &[u8]) -> Result<bool> {
+    Ok(page == [0; PAGE_BYTES] || is_empty_heap_page(page)?)
 }
 
 /// As a vacuum leaves it: with no tuple, no special space, and no line pointer in use.

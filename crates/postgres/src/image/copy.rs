@@ -143,6 +143,10 @@ impl<'a> Listing<'a> {
         Ok(listing)
     }
 
+    pub fn files(&self) -> &BTreeMap<PathBuf, FileVersion> {
+        &self.files
+    }
+
     fn survey(&mut self, path: PathBuf) -> Result<()> {
         let from = self.source.join(&path);
         let is_tablespace = path.parent() == Some(Path::new(TABLESPACES));

@@ -5,13 +5,13 @@
 //! would have a blank metapage for the copy. Postgres corrects the field whenever it changes such a
 //! page, and an image does so at once.
 
+use super::brin_summaries::BRIN_PAGETYPE_META;
 use crate::page::{Field, HEADER_BYTES, PAGE_BYTES, header};
 
 const SPECIAL_START: u16 = PAGE_BYTES as u16 - 8;
 const SPGIST_FLAGS: Field<u16> = Field::at(SPECIAL_START as usize);
 const LAST_WORD: Field<u16> = Field::at(PAGE_BYTES - 2);
 
-const BRIN_PAGETYPE_META: u16 = 0xF091;
 const GIN_META: u16 = 1 << 3;
 const SPGIST_PAGE_ID: u16 = 0xFF82;
 const SPGIST_META: u16 = 1 << 0;

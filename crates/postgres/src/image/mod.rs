@@ -2,6 +2,7 @@
 
 mod adoption;
 mod backup_manifest;
+mod base_backup;
 mod brin_summaries;
 mod checksums;
 mod confinement;
@@ -15,13 +16,17 @@ mod omission;
 mod pieces;
 mod placeholders;
 mod prepared;
+mod recovery;
+mod recovery_reads;
 mod reference;
 pub mod roles;
 mod sanitizer;
 mod server;
 mod settings;
+mod snapshot;
 mod source;
 mod staging;
+mod stash;
 mod tablespaces;
 #[cfg(test)]
 mod tests;
@@ -37,7 +42,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use silt_base::{Context, Key, Lsn, PostgresVersion, Result};
+use silt_base::{Context, Error, Key, KeyRange, Lsn, PostgresVersion, Result};
 
 use self::contents::{Contents, Values};
 pub use self::locale::IcuLocale;
@@ -53,6 +58,8 @@ pub use self::settings::{
 };
 pub use self::source::{Progress, Source};
 use self::staging::StagingDirectory;
+use self::stash::Notes;
+pub use self::stash::Stash;
 use self::tree::Tree;
 use crate::directory::prepare_unlogged_page;
 use crate::page::{PAGE_BYTES, Page};
@@ -77,11 +84,19 @@ pub struct DirectoryImage {
     staging: Option<Arc<StagingDirectory>>,
 }
 
+/// What an image has next.
+pub enum ImagePart {
+    Value(Key, Bytes),
+    /// The values that the batch of this number has for these keys, in the import's [`Stash`].
+    Stashed(u32, KeyRange),
+}
+
 struct OpenFile {
     file: File,
     path: String,
     /// It is the source's own, so nothing has checked its pages, and it may change.
     is_original: bool,
+    notes: Notes,
     first: Key,
     pages: std::ops::Range<u32>,
 }
@@ -146,14 +161,21 @@ impl DirectoryImage {
         self.bytes
     }
 
-    fn read_next(&mut self) -> Result<Option<(Key, Bytes)>> {
+    /// The way to read an image that has stashed pages. Iterating fails at the first of those.
+    pub fn next_part(&mut self) -> Result<Option<ImagePart>> {
         loop {
-            if let Some(OpenFile { file, path, is_original, first, pages }) = &mut self.reading
+            if let Some(OpenFile { file, path, is_original, notes, first, pages }) =
+                &mut self.reading
                 && let Some(index) = pages.next()
             {
+                let key = Key { block: first.block + index, ..*first };
+                if let Some((batch, end)) = notes.run_from(index, pages.end) {
+                    pages.start = end;
+                    let last = Key { block: first.block + end - 1, ..key };
+                    return Ok(Some(ImagePart::Stashed(batch, key..=last)));
+                }
                 let mut page = vec![0; PAGE_BYTES];
                 file.read_exact_at(&mut page, u64::from(index) * PAGE_BYTES as u64)?;
-                let key = Key { block: first.block + index, ..*first };
                 if *is_original && self.has_checksums {
                     checksums::check_page(&page, key.block).context(&path)?;
                 }
@@ -171,7 +193,7 @@ impl DirectoryImage {
                     prepare_unlogged_page(id, &mut unlogged);
                     page.copy_from_slice(unlogged.bytes());
                 }
-                return Ok(Some((key, page.into())));
+                return Ok(Some(ImagePart::Value(key, page.into())));
             }
             if let Some(OpenFile { path, is_original: true, .. }) = self.reading.take() {
                 // If it is still unchanged, what was read belongs with the copy.
@@ -179,11 +201,12 @@ impl DirectoryImage {
             }
             match self.sources.next() {
                 None => return Ok(None),
-                Some((key, Values::One(value))) => return Ok(Some((key, value))),
+                Some((key, Values::One(value))) => return Ok(Some(ImagePart::Value(key, value))),
                 Some((first, Values::File { path, pages })) => {
                     let file = self.tree.file(&path)?;
                     let is_original = self.tree.originals.contains(&path);
-                    self.reading = Some(OpenFile { file, path, is_original, first, pages });
+                    let notes = self.tree.originals.notes(&path)?;
+                    self.reading = Some(OpenFile { file, path, is_original, notes, first, pages });
                 }
             }
         }
@@ -194,13 +217,23 @@ impl Iterator for DirectoryImage {
     type Item = Result<(Key, Bytes)>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.read_next().transpose()
+        Some(self.next_part().transpose()?.and_then(|part| match part {
+            ImagePart::Value(key, value) => Ok((key, value)),
+            ImagePart::Stashed(..) => Err(Error::internal("the image has pages in a stash")),
+        }))
     }
 }
 
 /// Runs `work`, which waits for a disk, on several items at once, until it fails on one.
 fn side_by_side<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> + Sync) -> Result<()> {
-    const THREADS: usize = 16;
+    side_by_side_on(16, items, work)
+}
+
+fn side_by_side_on<T: Sync>(
+    threads: usize,
+    items: &[T],
+    work: impl Fn(&T) -> Result<()> + Sync,
+) -> Result<()> {
     let next = AtomicUsize::new(0);
     let take = || items.get(next.fetch_add(1, Ordering::Relaxed));
     let run = || {
@@ -208,7 +241,7 @@ fn side_by_side<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> + Sync) ->
         outcome.inspect_err(|_| next.store(items.len(), Ordering::Relaxed))
     };
     std::thread::scope(|scope| {
-        let threads = [(); THREADS].map(|()| scope.spawn(run));
+        let threads = Vec::from_iter((0..threads).map(|_| scope.spawn(run)));
         threads.into_iter().try_for_each(|thread| thread.join().expect("the work does not panic"))
     })
 }

@@ -4,6 +4,7 @@ use std::mem::take;
 
 use super::DirectoryImage;
 use super::contents::Values;
+use super::stash::BATCH_PAGES;
 use crate::page::PAGE_BYTES;
 
 /// Enough to keep every stream busy to the end.
@@ -28,7 +29,7 @@ impl DirectoryImage {
                     pieces.push(self.reader_of(take(&mut sources)));
                     room = bytes;
                 }
-                rest = split_off(&mut values, room);
+                rest = self.split_off(&mut values, room);
                 room = room.saturating_sub(values.length());
                 sources.push((*key, values));
             }
@@ -36,12 +37,18 @@ impl DirectoryImage {
         pieces.push(self.reader_of(sources));
         pieces
     }
-}
 
-/// Takes away the pages that begin after the first `bytes`.
-fn split_off(values: &mut Values, bytes: u64) -> Option<Values> {
-    let Values::File { path, pages } = values else { return None };
-    let cut = u64::from(pages.start) + bytes.div_ceil(PAGE_BYTES as u64);
-    let cut = u32::try_from(cut).ok().filter(|cut| *cut < pages.end)?;
-    Some(Values::File { path: path.clone(), pages: cut..std::mem::replace(&mut pages.end, cut) })
+    /// Takes away the pages that begin after the first `bytes`. A stashed batch is not cut, since
+    /// the cluster would have to write it again.
+    fn split_off(&self, values: &mut Values, bytes: u64) -> Option<Values> {
+        let Values::File { path, pages } = values else { return None };
+        let step = self.tree.originals.stashed(path).map_or(1, |_| BATCH_PAGES.into());
+        let cut =
+            (u64::from(pages.start) + bytes.div_ceil(PAGE_BYTES as u64)).next_multiple_of(step);
+        let cut = u32::try_from(cut).ok().filter(|cut| *cut < pages.end)?;
+        Some(Values::File {
+            path: path.clone(),
+            pages: cut..std::mem::replace(&mut pages.end, cut),
+        })
+    }
 }

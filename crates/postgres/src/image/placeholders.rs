@@ -8,7 +8,7 @@
 mod tests;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::fs::File;
+use std::fs::{self, File};
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use silt_base::{Context, Error, Result, planted};
 
 use super::copy::{FileVersion, open_without_following};
+use super::stash::{Notes, StashedFile};
 use crate::Fork;
 use crate::directory::path::RelationPath;
 use crate::page::PAGE_BYTES;
@@ -27,20 +28,43 @@ use crate::page::PAGE_BYTES;
 const FIRST_USER_FILE: u32 = 16384;
 /// A smaller file is often a catalog that was rewritten, and costs less to copy than an attempt.
 const BYTES_MIN: u64 = 2 << 20;
-/// Within the least of Linux's defaults for `max_user_watches`, and for `max_queued_events` at two
-/// events each. That is 8 TB of full segments.
-const PLACEHOLDERS_MAX: usize = 8000;
+/// `pg_largeobject` and its index hold users' data, and nothing reads them during an import.
+const LARGE_OBJECT_FILES: [u32; 2] = [2613, 2683];
+/// Linux sizes this by the machine's memory. Half is left to the user's other programs.
+const WATCHES_MAX: &str = "/proc/sys/fs/inotify/max_user_watches";
+/// Within the least of its defaults. That is 8 TB of full segments.
+const PLACEHOLDERS_ALWAYS: usize = 8000;
 
 /// The files of a copy that are read from its source.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Originals {
     directory: PathBuf,
     versions: BTreeMap<String, FileVersion>,
+    /// Those that are sparse themselves.
+    #[serde(default)]
+    stashed: BTreeMap<String, StashedFile>,
 }
 
 impl Originals {
     pub fn contains(&self, path: &str) -> bool {
         self.versions.contains_key(path)
+    }
+
+    pub fn set_stashed(&mut self, stashed: BTreeMap<String, StashedFile>) -> Result<()> {
+        if let Some(path) = stashed.keys().find(|path| !self.contains(path)) {
+            return Err(Error::conflict(format_args!("{path} was copied without its pages")));
+        }
+        self.stashed = stashed;
+        Ok(())
+    }
+
+    pub fn stashed(&self, path: &str) -> Option<&StashedFile> {
+        self.stashed.get(path)
+    }
+
+    /// Which pages of a file are in the stash.
+    pub fn notes(&self, path: &str) -> Result<Notes> {
+        self.stashed(path).map_or(Ok(Notes::default()), StashedFile::notes)
     }
 
     /// Fails if the file has changed since the copy was made.
@@ -75,24 +99,28 @@ impl Placeholders {
         files: &BTreeMap<PathBuf, FileVersion>,
         target: &Path,
     ) -> Result<()> {
+        let chosen = self.choose(files);
+        self.watches = (!chosen.is_empty()).then(|| make_watched(&chosen, target)).transpose()?;
+        let (directory, versions) = (std::path::absolute(source)?, BTreeMap::from_iter(chosen));
+        self.originals = Originals { directory, versions, stashed: BTreeMap::new() };
+        Ok(())
+    }
+
+    /// Those of `files` that the next attempt leaves where they are.
+    pub fn choose(&self, files: &BTreeMap<PathBuf, FileVersion>) -> Vec<(String, FileVersion)> {
         let files = files.iter().filter_map(|(path, it)| Some((path.to_str()?.to_owned(), *it)));
         let mut chosen = Vec::from_iter(files.filter(|(path, it)| self.may_stay(path, it.bytes)));
         chosen.sort_by_key(|(_, version)| std::cmp::Reverse(version.bytes));
-        chosen.truncate(PLACEHOLDERS_MAX);
-        self.watches = (!chosen.is_empty()).then(|| make_watched(&chosen, target)).transpose()?;
-        let (directory, versions) = (std::path::absolute(source)?, BTreeMap::from_iter(chosen));
-        self.originals = Originals { directory, versions };
-        Ok(())
+        let watches = fs::read_to_string(WATCHES_MAX).ok().and_then(|it| it.trim().parse().ok());
+        chosen.truncate(PLACEHOLDERS_ALWAYS.max(watches.unwrap_or(0usize) / 2));
+        chosen
     }
 
     /// An attempt may fail at the first file that it needs, so each copies files four times as
     /// large as the last. The sixth copies all.
     fn may_stay(&self, path: &str, bytes: u64) -> bool {
-        let is_users =
-            |it: RelationPath| it.fork == Fork::Main && it.relation.number >= FIRST_USER_FILE;
-        RelationPath::parse(path).is_some_and(is_users)
+        is_large_table(path, bytes)
             && bytes.unbounded_shr(2 * self.void_attempts) >= BYTES_MIN
-            && bytes.is_multiple_of(PAGE_BYTES as u64)
             && !self.needed.contains(path)
     }
 
@@ -114,6 +142,15 @@ impl Placeholders {
         self.void_attempts += u32::from(is_void);
         Ok(is_void)
     }
+}
+
+/// Whether a file is worth leaving out of a copy, and Postgres is unlikely to need it.
+pub fn is_large_table(path: &str, bytes: u64) -> bool {
+    let is_users = |number| number >= FIRST_USER_FILE || LARGE_OBJECT_FILES.contains(&number);
+    RelationPath::parse(path)
+        .is_some_and(|it| it.fork == Fork::Main && is_users(it.relation.number))
+        && bytes >= BYTES_MIN
+        && bytes.is_multiple_of(PAGE_BYTES as u64)
 }
 
 /// An open is no use of a file: recovery opens them all, to sync them.

@@ -6,21 +6,26 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use silt_base::{Error, ErrorKind, PostgresVersion, Result};
+use silt_base::{Context, Error, ErrorKind, PostgresVersion, Result};
 
+use super::adoption::Adoption;
 use super::contents::{Values, paths_read};
 use super::copy::FileVersion;
 use super::placeholders::{Originals, Placeholders};
-use super::source::Copied;
+use super::recovery_reads::RecoveryReads;
+use super::settings::ServerSettings;
+use super::snapshot::Snapshot;
+use super::source::copy_directory;
 use super::staging::StagingDirectory;
 use super::tree::Tree;
 use super::{
-    DirectoryImage, Omission, Progress, Sanitizer, Source, adoption, lost_rows, side_by_side,
-    tablespaces, visibility_maps,
+    DirectoryImage, Omission, Progress, Sanitizer, Source, Stash, adoption, lost_rows,
+    side_by_side, tablespaces, visibility_maps,
 };
+use crate::passwords::SourcePassword;
 
 /// Rises with each change to how a copy is checked or prepared, so that no earlier one is resumed.
-const PREPARATION: u32 = 4;
+const PREPARATION: u32 = 6;
 
 /// What the user can say of a source.
 #[derive(Clone, Default)]
@@ -29,6 +34,8 @@ pub struct CopyOptions {
     pub database: Option<String>,
     /// The `postgresql.conf` of a data directory.
     pub config_file: Option<PathBuf>,
+    /// Whether the cluster takes the passwords of the source's ordinary roles.
+    pub keeps_passwords: bool,
 }
 
 /// A private copy of a source, with Silt's roles and without the source's privileges and secrets.
@@ -42,6 +49,9 @@ pub struct PreparedCopy {
     /// The settings and the unlogged rows that it lacks.
     #[serde(default)]
     pub omissions: Vec<Omission>,
+    /// Those for which it has placeholders.
+    #[serde(default)]
+    pub passwords: Vec<SourcePassword>,
     #[serde(default)]
     preparation: u32,
     wanted_database: Option<String>,
@@ -51,27 +61,52 @@ pub struct PreparedCopy {
     fingerprint: u64,
 }
 
+/// Where the copy is made from.
+enum Files<'a> {
+    Directory(&'a Path),
+    Snapshot(Snapshot<'a>),
+}
+
 impl PreparedCopy {
     /// Makes it under `work_directory`, where it stays. Its bootstrap superuser is called `superuser`.
+    /// The large files of a running server go to `stash`, if there is one.
     pub fn make(
         source: &Source,
         options: &CopyOptions,
         superuser: &'static str,
         work_directory: &Path,
+        stash: Option<&dyn Stash>,
         progress: Progress,
     ) -> Result<(Self, DirectoryImage)> {
         let (database, config_file) = (options.database.as_deref(), options.config_file.as_deref());
         let postgres = source.version()?;
         let source_fingerprint = source.fingerprint(postgres, config_file)?;
         let mut placeholders = Placeholders::default();
-        let (staging, landed, ((databases, removed), omissions)) = loop {
+        let mut files = match source {
+            Source::Directory(directory) => Files::Directory(directory),
+            Source::Server(it) => {
+                Files::Snapshot(Snapshot::take(it, postgres, work_directory, stash, progress)?)
+            }
+        };
+        let (staging, (Adoption { databases, removed, passwords }, omissions)) = loop {
             let mut staging = StagingDirectory::for_source(work_directory, postgres)?;
-            let Copied { landed, applied } = source.copy(&staging, &mut placeholders, progress)?;
-            let settings = source.settings(&staging, config_file)?;
+            let (settings, was_standby) = match &mut files {
+                Files::Directory(it) => {
+                    copy_directory(it, &staging, &mut placeholders, progress)
+                        .and_then(|()| RecoveryReads::check_backup(&staging.data(), postgres))
+                        .context(it.display())?;
+                    (ServerSettings::of_directory(it, config_file)?, false)
+                }
+                Files::Snapshot(it) => {
+                    it.copy(&staging.data(), &mut placeholders)?;
+                    (it.settings.clone(), it.is_of_standby)
+                }
+            };
             staging.originals = placeholders.originals.clone();
             tablespaces::keep_inside(&staging.data(), postgres)?;
             let mut sanitizer = Sanitizer::new(work_directory, postgres, superuser)?;
-            let adopted = adoption::adopt(&staging, applied, &mut sanitizer);
+            let adopted =
+                adoption::adopt(&staging, was_standby, options.keeps_passwords, &mut sanitizer);
             let adopted = adopted.and_then(|adopted| {
                 Ok((
                     adopted,
@@ -80,10 +115,17 @@ impl PreparedCopy {
             });
             // That voids a refusal too.
             if !placeholders.were_used()? {
-                break (staging, landed, adopted?);
+                break (staging, adopted?);
             }
         };
 
+        let landed = match files {
+            Files::Directory(_) => None,
+            Files::Snapshot(it) => {
+                let landed = it.landed.clone();
+                it.keep(&staging.originals).map(|()| Some(landed))?
+            }
+        };
         let image = DirectoryImage::with_originals(&staging.data(), &staging.originals)?;
         visibility_maps::clear_stale_bits(&image, postgres)?;
         delete_what_is_not_read(&image.tree, work_directory)?;
@@ -92,6 +134,7 @@ impl PreparedCopy {
             database: adoption::choose_database(databases, database, landed.as_deref())?,
             removed,
             omissions,
+            passwords,
             preparation: PREPARATION,
             wanted_database: database.map(String::from),
             source_fingerprint,
@@ -153,6 +196,9 @@ fn fingerprint(image: &DirectoryImage) -> Result<u64> {
             (number, key, values).hash(&mut hasher);
             if let Values::File { path, .. } = values {
                 FileVersion::of(&image.tree.file(path)?.metadata()?).hash(&mut hasher);
+                if let Some(stashed) = image.tree.originals.stashed(path) {
+                    FileVersion::of(&std::fs::metadata(&stashed.notes)?).hash(&mut hasher);
+                }
             }
         }
     }

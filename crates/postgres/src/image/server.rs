@@ -51,6 +51,18 @@ impl<'a> Server<'a> {
         Self { connection, ..self.clone() }
     }
 
+    /// Of several servers, the one that libpq chooses now. Answers must come from where the files do.
+    pub fn pinned(&self) -> Result<Self> {
+        // Which address goes with the chosen name, `psql` does not say.
+        if self.connection.contains("hostaddr") {
+            return Ok(self.clone());
+        }
+        let mut psql = self.client("psql");
+        let printed = staging::run(psql.args(["--no-psqlrc", "--command", r"\echo :PORT :HOST"]))?;
+        let (port, host) = printed.trim_end_matches('\n').split_once(' ').unwrap_or_default();
+        Ok(self.with("host", host).with("port", port))
+    }
+
     /// Its sessions take only replication commands, and have no settings but the server's.
     pub fn for_replication(&self) -> Self {
         Self { is_for_replication: true, ..self.with("replication", "true").with("options", "") }

@@ -6,9 +6,9 @@ use std::io::{Seek, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Output};
 
-use silt_base::{Context, Error, Lsn, PostgresVersion, Result};
+use silt_base::{Context, Error, PostgresVersion, Result};
 use tempfile::TempDir;
 
 use super::confinement::{self, Reach};
@@ -27,7 +27,6 @@ const SETTLE: &str = "VACUUM (FREEZE, ANALYZE);\n\n";
 
 /// The database from which the others are found.
 pub const TEMPLATE_DATABASE: &str = "template1";
-const TARGET_NOT_REACHED: &str = "recovery ended before configured recovery target was reached";
 const PROMPT: &str = "backend> ";
 pub const STANDBY_SIGNAL: &str = "standby.signal";
 pub const RECOVERY_SIGNAL: &str = "recovery.signal";
@@ -133,37 +132,6 @@ impl StagingDirectory {
         Ok(file)
     }
 
-    /// Replays the WAL of a standby's copy, up to `end` if given, onto the latest timeline that it has.
-    ///
-    /// Crash recovery would stay on the control file's timeline, and single-user mode has no standby
-    /// mode. So this is archive recovery from an empty archive, which falls back on `pg_wal`.
-    pub fn promote(&self, end: Option<Lsn>) -> Result<()> {
-        let signal = self.data().join(RECOVERY_SIGNAL);
-        fs::File::create_new(&signal)?;
-        self.binaries.account().take(&signal)?;
-        let recover = |target: &str| {
-            // Even this `restore_command` takes a shell.
-            self.run_postgres(true, |postgres| {
-                postgres.args([
-                    "--single",
-                    "-c",
-                    "restore_command=exit 1",
-                    "-c",
-                    "hot_standby=off",
-                ]);
-                postgres.args(["-c", "lc_messages=C", "-c", "recovery_target_action=promote"]);
-                postgres.args(["-c", "recovery_target_inclusive=off", "-c"]);
-                postgres.arg(format!("recovery_target_lsn={target}"));
-                postgres.arg("-D").arg(self.data()).arg(TEMPLATE_DATABASE)
-            })
-        };
-        match recover(&end.map(|it| it.to_string()).unwrap_or_default()) {
-            // All of its WAL lies before `end`.
-            Err(error) if error.to_string().contains(TARGET_NOT_REACHED) => recover("").map(drop),
-            outcome => outcome.map(drop),
-        }
-    }
-
     /// Runs commands, each ended by a semicolon and an empty line, as the first superuser.
     /// Postgres recovers first if it must, and shuts down cleanly afterwards.
     pub fn execute(&self, database: &str, script: &str) -> Result<String> {
@@ -190,8 +158,17 @@ impl StagingDirectory {
         needs_shell: bool,
         prepare: impl FnOnce(&mut Command) -> &mut Command,
     ) -> Result<String> {
+        printed_by("postgres", self.output_of_postgres(needs_shell, prepare)?)
+    }
+
+    pub(super) fn output_of_postgres(
+        &self,
+        needs_shell: bool,
+        prepare: impl FnOnce(&mut Command) -> &mut Command,
+    ) -> Result<Output> {
         let mut command = self.binaries.command("postgres");
         prepare(&mut command);
+        let run = |command: &mut Command| command.output().context("running postgres");
         if !self.is_hostile {
             return run(&mut command);
         }
@@ -218,14 +195,19 @@ impl SuperuserAccess for StagingDirectory {
 
 /// Returns what the command printed, or its last words if it fails.
 pub fn run(command: &mut Command) -> Result<String> {
+    let program = Path::new(command.get_program()).file_name().unwrap_or_default();
+    let program = program.to_string_lossy().into_owned();
+    printed_by(&program, command.output().context(format_args!("running {program}"))?)
+}
+
+/// The same for a program that has run.
+pub fn printed_by(program: &str, output: Output) -> Result<String> {
     const LINES_SHOWN: usize = 6;
-    let program = Path::new(command.get_program()).file_name().unwrap_or_default().to_owned();
-    let output = command.output().context(format_args!("running {}", program.display()))?;
     if output.status.success() {
         return Ok(String::from_utf8_lossy(&output.stdout).into_owned());
     }
     let complaint = String::from_utf8_lossy(&output.stderr);
     let lines: Vec<_> = complaint.lines().collect();
     let last = lines[lines.len().saturating_sub(LINES_SHOWN)..].join("\n");
-    Err(Error::invalid(format_args!("{} failed ({}): {last}", program.display(), output.status)))
+    Err(Error::invalid(format_args!("{program} failed ({}): {last}", output.status)))
 }

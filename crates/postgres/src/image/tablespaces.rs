@@ -18,7 +18,7 @@ use crate::wal::record::{self, HEADER_BYTES, Header, Manager, Record};
 const PAGE_BYTES: usize = LOG_PAGE_BYTES as usize;
 const SEGMENT_NAME_BYTES: usize = 24;
 /// The name of a segment begins with its timeline.
-const TIMELINE_DIGITS: usize = 8;
+pub const TIMELINE_DIGITS: usize = 8;
 /// Far more than the longest location takes, and so little that a record spans two pages at most.
 const RECORD_BYTES_MAX: usize = 4096;
 
@@ -27,17 +27,7 @@ const RECORD_BYTES_MAX: usize = 4096;
 /// It looks at each page of each timeline by itself, so it need not know where recovery begins.
 pub fn keep_inside(data_directory: &Path, version: PostgresVersion) -> Result<()> {
     let directory = data_directory.join("pg_wal");
-    let mut names = Vec::new();
-    for entry in fs::read_dir(&directory).context("pg_wal")? {
-        let entry = entry?;
-        let name = entry.file_name().to_string_lossy().into_owned();
-        let is_segment =
-            name.len() == SEGMENT_NAME_BYTES && name.bytes().all(|it| it.is_ascii_hexdigit());
-        // A link could lead out of the copy.
-        if is_segment && entry.file_type()?.is_file() {
-            names.push(name);
-        }
-    }
+    let mut names = segment_names(&directory)?;
     names.sort_by(|one, other| one[TIMELINE_DIGITS..].cmp(&other[TIMELINE_DIGITS..]));
     let segments = names.chunk_by(|one, other| one[TIMELINE_DIGITS..] == other[TIMELINE_DIGITS..]);
     let segments: Vec<Vec<_>> =
@@ -49,6 +39,26 @@ pub fn keep_inside(data_directory: &Path, version: PostgresVersion) -> Result<()
         }
     }
     Ok(())
+}
+
+pub fn segment_names(directory: &Path) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(directory).context("pg_wal")? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        let is_segment =
+            name.len() == SEGMENT_NAME_BYTES && name.bytes().all(|it| it.is_ascii_hexdigit());
+        // A link could lead out of the copy.
+        if is_segment && entry.file_type()?.is_file() {
+            names.push(name);
+        }
+    }
+    Ok(names)
+}
+
+/// `SizeOfXLogLongPHD` and `SizeOfXLogShortPHD`. The source's segments may be of any size.
+pub fn page_header_bytes(begins_segment: bool) -> usize {
+    if begins_segment { 40 } else { 24 }
 }
 
 /// The last record of the segment goes on in one of the files of `following`.
@@ -124,9 +134,8 @@ impl<'a> WalPage<'a> {
         Ok(file.write_all_at(bytes, self.number * LOG_PAGE_BYTES + at as u64)?)
     }
 
-    /// `SizeOfXLogLongPHD` and `SizeOfXLogShortPHD`. The source's segments may be of any size.
     fn header_bytes(&self) -> usize {
-        if self.number == 0 { 40 } else { 24 }
+        page_header_bytes(self.number == 0)
     }
 
     /// Where those records begin on this page that may create a tablespace.

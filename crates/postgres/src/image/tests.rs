@@ -32,7 +32,7 @@ fn a_directory_that_changes_while_it_is_copied_is_refused() {
             }
         };
         let target = StagingDirectory::new(&std::env::temp_dir(), version_under_test()).unwrap();
-        Source::Directory(source.data()).copy(&target, &mut Default::default(), &mut write)
+        source::copy_directory(&source.data(), &target, &mut Default::default(), &mut write)
     };
     assert!(copy(true).unwrap_err().to_string().contains("Postgres is running there"));
     copy(false).unwrap();
@@ -163,7 +163,7 @@ fn a_link_for_the_wal_brings_none_of_the_callers_files() {
     fs::write(home.join("operator.token"), "HUSH").unwrap();
     source.binaries.account().take(&home).unwrap();
     let copy = StagingDirectory::new(&std::env::temp_dir(), version_under_test()).unwrap();
-    Source::Directory(source.data()).copy(&copy, &mut Default::default(), &mut |_, _| ()).unwrap();
+    source::copy_directory(&source.data(), &copy, &mut Default::default(), &mut |_, _| ()).unwrap();
     let names = fs::read_dir(copy.data().join("pg_wal")).unwrap().map(|it| it.unwrap().file_name());
     assert_eq!(Vec::from_iter(names), ["000000010000000000000001"]);
 }

@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use silt_base::{Context, PostgresVersion, Result};
 
 use super::contents::{Values, path_of};
+use super::stash::{Note, Notes};
 use super::tree::Tree;
 use super::{DirectoryImage, side_by_side};
 use crate::Fork;
@@ -47,6 +48,7 @@ fn clear(
     entries: &mut [u8],
 ) -> Result<bool> {
     let (mut open, mut file, mut was_stale) = (None, None, false);
+    let mut notes = Notes::default();
     for entry in 0..ENTRIES_PER_PAGE {
         let byte = &mut entries[(entry / ENTRIES_PER_BYTE) as usize];
         let bits = ENTRY << (entry % ENTRIES_PER_BYTE * 2);
@@ -56,14 +58,17 @@ fn clear(
         let (block, mut head) = (first + entry, [0; HEADER_BYTES]);
         let segment = (block / u64::from(FILE_BLOCKS)) as u32;
         if open.replace(segment) != Some(segment) {
-            let table = RelationPath { fork: Fork::Main, segment, ..map };
-            file = tree.file_if_present(&path_of(table, version))?;
+            let table = path_of(RelationPath { fork: Fork::Main, segment, ..map }, version);
+            (file, notes) = (tree.file_if_present(&table)?, tree.originals.notes(&table)?);
         }
-        if let Some(file) = &file {
+        let index = block % u64::from(FILE_BLOCKS);
+        let note = notes.get(index as u32);
+        if let (Some(file), None) = (&file, note) {
             // Beyond the table's end this reads nothing, and the bits go.
-            file.read_at(&mut head, block % u64::from(FILE_BLOCKS) * PAGE_BYTES as u64)?;
+            file.read_at(&mut head, index * PAGE_BYTES as u64)?;
         }
-        if header::FLAGS.read(&head)? & header::ALL_VISIBLE == 0 {
+        let is_flagged = header::FLAGS.read(&head)? & header::ALL_VISIBLE != 0;
+        if !note.map_or(is_flagged, Note::is_all_visible) {
             *byte &= !bits;
             was_stale = true;
         }

@@ -3,6 +3,7 @@
 //! All but the next OID only move forward, around a circle of 32 bits.
 
 use serde::{Deserialize, Serialize};
+use silt_base::Key;
 
 use crate::slru::{Segments, Slru};
 
@@ -86,6 +87,17 @@ impl Counters {
         }
     }
 
+    /// The pages that Postgres reads as it starts, one after another, to clear what follows the
+    /// last entry of each. Nearly every transaction changes one of them.
+    pub fn last_pages(&self, next_xid: NextXid) -> impl Iterator<Item = Key> + use<> {
+        let places = [
+            Slru::Xact.locate(next_xid.xid()),
+            Slru::MultiOffsets.locate(self.next_multi),
+            Slru::MultiMembers.locate(self.next_member),
+        ];
+        places.into_iter().filter(|(_, index)| *index > 0).map(|(key, _)| key)
+    }
+
     /// The files of `slru` that exist. Deriving them saves a read at every start, and guarantees
     /// Postgres the pages of the next numbers, which it reads before it has written them.
     pub fn segments(&self, slru: Slru, next_xid: NextXid) -> Option<Segments> {
@@ -103,6 +115,13 @@ impl Counters {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_start_reads_the_last_page_of_each_array_unless_it_is_yet_to_be_begun() {
+        let counters = Counters { next_multi: 2049, next_member: 1636, ..Counters::default() };
+        let pages = Vec::from_iter(counters.last_pages(NextXid(1 << 32 | 70_000)));
+        assert_eq!(pages, [Slru::Xact.key(2), Slru::MultiOffsets.key(1)]);
+    }
 
     #[test]
     fn the_next_id_never_moves_back_and_wraps_into_a_new_epoch() {

@@ -14,23 +14,37 @@ use silt_preload_protocol::FIRST_SUPERUSER;
 use super::COMPUTE;
 use crate::postgres::logins::{self, AuthenticationHook, Port};
 use crate::postgres::parameters::{self, SetBy};
-use crate::postgres::{connection, login_triggers};
+use crate::postgres::{connection, host_sessions, login_triggers};
 
 const APP_ROLE: &CStr = c"app";
 
 static NEXT_HOOK: OnceLock<Option<AuthenticationHook>> = OnceLock::new();
 static IS_RESERVE_LOWERED: AtomicBool = AtomicBool::new(false);
+static TRANSACTION_TIMEOUT: OnceLock<Option<c_int>> = OnceLock::new();
 
 /// For the postmaster, whose children inherit the hook.
 pub unsafe fn check_expiry() {
     NEXT_HOOK.get_or_init(|| unsafe { logins::replace_authentication_hook(on_login) });
 }
 
+/// For a new backend. A login is a transaction, which may have to wait for storage, and the host's own
+/// `options` come too late for it. So it begins without `transaction_timeout`.
+pub fn lift_transaction_timeout() {
+    TRANSACTION_TIMEOUT.get_or_init(|| logins::replace_transaction_timeout(0));
+}
+
 unsafe extern "C" fn on_login(port: *const Port, status: c_int) {
+    if let Some(&Some(millis)) = TRANSACTION_TIMEOUT.get() {
+        logins::replace_transaction_timeout(millis);
+    }
     let is_operator = COMPUTE.get().is_some_and(|compute| compute.sessions.is_operators())
         && unsafe { logins::user_name(port) }.to_bytes() == FIRST_SUPERUSER.as_bytes();
     if is_operator {
         unsafe { logins::replace_user_name(port, operators_role()) };
+    }
+    if COMPUTE.get().is_some_and(|compute| compute.sessions.is_hidden()) {
+        unsafe { host_sessions::hide() };
+        host_sessions::offer_statements();
     }
     let role = unsafe { logins::user_name(port) };
     // Nobody else could change the date of an operator's role back.

@@ -18,11 +18,8 @@ thread_local! {
     static HAS_DRAWN: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Runs `start`, which is the executor's. An identity column draws with no call.
-pub fn around_start(compute: &Compute, is_change: bool, start: impl FnOnce()) {
-    if is_change {
-        compute.sessions.note(Event::Change);
-    }
+/// Runs `start`, which is the executor's.
+pub fn around_start(is_change: bool, start: impl FnOnce()) {
     IS_STARTING_CHANGE.set(is_change);
     start();
     IS_STARTING_CHANGE.set(false);
@@ -32,14 +29,18 @@ pub fn before_call(compute: &Compute, function: u32) {
     match function {
         NEXTVAL => {
             HAS_DRAWN.set(true);
-            if !IS_STARTING_CHANGE.get() {
-                compute.sessions.note(Event::SequenceCall);
-            }
+            let event = if IS_STARTING_CHANGE.get() { Event::Draw } else { Event::SequenceCall };
+            compute.sessions.note(event);
         }
         // From `pg_advisory_lock` to `pg_try_advisory_xact_lock_shared`, but for those that unlock.
         2880..=2883 | 2886..=2889 | 3089..=3096 => compute.sessions.note(Event::LockCall),
         _ => {}
     }
+}
+
+/// For a function that is not built in. A trigger in C can draw with no call.
+pub fn before_added_function() {
+    super::COMPUTE.get().inspect(|compute| compute.sessions.note(Event::AddedFunction));
 }
 
 /// One record covers a sequence's next 32 values, and Postgres leaves its flush to the transaction

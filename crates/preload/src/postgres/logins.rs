@@ -76,6 +76,13 @@ pub fn change_reserved_connections(by: c_int) {
     }
 }
 
+/// Changes `transaction_timeout` in this process alone, and starts no timer. `None` before Postgres 17.
+pub fn replace_transaction_timeout(millis: c_int) -> Option<c_int> {
+    let setting = (major() >= 17).then(|| symbol(c"TransactionTimeout"))??;
+    // SAFETY: this is its type in `proc.h`, and a backend has one thread.
+    Some(unsafe { setting.cast::<c_int>().replace(millis) })
+}
+
 /// Whether the role exists, and its `rolvaliduntil` has passed.
 ///
 /// # Safety

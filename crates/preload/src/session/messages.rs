@@ -1,14 +1,9 @@
 //! Follows Postgres's protocol, as far as the library needs to know what passes.
 
-/// A type, and a length that counts itself.
-const HEADER_BYTES: usize = 5;
-
-const QUERY: u8 = b'Q';
-const PARSE: u8 = b'P';
-const BIND: u8 = b'B';
-const EXECUTE: u8 = b'E';
-const SYNC: u8 = b'S';
-const TERMINATE: u8 = b'X';
+pub use silt_preload_protocol::sql::Request;
+use silt_preload_protocol::sql::{
+    HEADER_BYTES, QUERY, SYNC, TERMINATE, body_length, is_transaction_control, take_message,
+};
 
 const BACKEND_KEY_DATA: u8 = b'K';
 const PARSE_COMPLETE: u8 = b'1';
@@ -17,64 +12,11 @@ const CLOSE_COMPLETE: u8 = b'3';
 const NO_DATA: u8 = b'n';
 const PARAMETER_DESCRIPTION: u8 = b't';
 const ROW_DESCRIPTION: u8 = b'T';
-const COMMAND_COMPLETE: u8 = b'C';
+pub const COMMAND_COMPLETE: u8 = b'C';
 const PARAMETER_STATUS: u8 = b'S';
 const READY_FOR_QUERY: u8 = b'Z';
 const WITHOUT_VALUES: [u8; 6] =
     [PARSE_COMPLETE, BIND_COMPLETE, CLOSE_COMPLETE, NO_DATA, COMMAND_COMPLETE, READY_FOR_QUERY];
-
-/// The first words of statements whose success says nothing about the data, and of their tags.
-const TRANSACTION_CONTROL: [&str; 7] =
-    ["BEGIN", "START", "COMMIT", "END", "ROLLBACK", "SAVEPOINT", "RELEASE"];
-/// The first words of statements that usually write.
-const WRITES: [&str; 10] = [
-    "INSERT", "UPDATE", "DELETE", "MERGE", "CREATE", "ALTER", "DROP", "TRUNCATE", "GRANT", "REVOKE",
-];
-
-/// What one read from the client holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Request {
-    /// It has SQL, and all of that is transaction control.
-    TransactionControl,
-    /// It runs a statement that usually writes.
-    Write,
-    /// It binds and runs a statement that was prepared earlier.
-    Prepared,
-    Terminate,
-    Other,
-}
-
-impl Request {
-    pub fn of(mut bytes: &[u8]) -> Self {
-        let (mut found, mut is_bound, mut runs) = (None, false, false);
-        while let Some((kind, body)) = take_message(&mut bytes) {
-            is_bound |= kind == BIND;
-            runs |= kind == QUERY || (kind == EXECUTE && is_bound);
-            let sql = match kind {
-                TERMINATE if matches!(found, None | Some(Self::TransactionControl)) => {
-                    return Self::Terminate;
-                }
-                QUERY => Some(body),
-                // The statement's name comes first.
-                PARSE => body.splitn(2, |&byte| byte == 0).nth(1),
-                _ => continue,
-            };
-            found = Some(match (found, sql.unwrap_or_default()) {
-                (None, sql) if begins_with_any(sql, &WRITES) => Self::Write,
-                (None | Some(Self::TransactionControl), sql) if is_transaction_control(sql) => {
-                    Self::TransactionControl
-                }
-                _ => return Self::Other,
-            });
-        }
-        match found {
-            _ if !bytes.is_empty() => Self::Other,
-            Some(Self::TransactionControl) => Self::TransactionControl,
-            _ if runs => found.unwrap_or(Self::Prepared),
-            _ => Self::Other,
-        }
-    }
-}
 
 /// Finds the bounds of the messages that a client sends. By default, its startup packet has passed.
 #[derive(Default)]
@@ -89,6 +31,15 @@ impl Requests {
     /// A startup packet is a message that lacks its type.
     pub fn before_startup_packet() -> Self {
         Self { header: vec![0], owed: 0 }
+    }
+
+    pub fn is_between_messages(&self) -> bool {
+        self.header.is_empty()
+    }
+
+    /// How many more bytes cannot pass the end of the current message, or else of the next.
+    pub fn bytes_within_message(&self) -> usize {
+        HEADER_BYTES - self.header.len() + self.owed
     }
 
     /// How many messages `bytes` complete that ask for a `ReadyForQuery`. `None` if they end the session.
@@ -111,32 +62,6 @@ impl Requests {
         }
         Some(count)
     }
-}
-
-/// Takes a whole message off `bytes`, and returns its type and its body.
-fn take_message<'a>(bytes: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
-    let (header, rest) = bytes.split_first_chunk()?;
-    let (body, rest) = rest.split_at_checked(body_length(*header))?;
-    *bytes = rest;
-    Some((header[0], body))
-}
-
-fn body_length([_, length @ ..]: [u8; HEADER_BYTES]) -> usize {
-    (u32::from_be_bytes(length) as usize + 1).saturating_sub(HEADER_BYTES)
-}
-
-/// For one statement or a command's tag, which ends in a zero byte.
-fn is_transaction_control(text: &[u8]) -> bool {
-    let text = text.split(|&byte| byte == 0).next().unwrap_or_default().trim_ascii();
-    let text = text.strip_suffix(b";").unwrap_or(text);
-    begins_with_any(text, &TRANSACTION_CONTROL)
-        && !text.contains(&b';')
-        && !text.split(u8::is_ascii_whitespace).any(|word| word.eq_ignore_ascii_case(b"PREPARED"))
-}
-
-fn begins_with_any(text: &[u8], words: &[&str]) -> bool {
-    let first = text.trim_ascii_start().split(u8::is_ascii_whitespace).next().unwrap_or_default();
-    words.iter().any(|word| first.eq_ignore_ascii_case(word.as_bytes()))
 }
 
 /// What the bytes of one send say.

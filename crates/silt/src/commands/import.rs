@@ -2,9 +2,11 @@
 
 mod logical;
 mod omissions;
+mod passwords;
 mod physical;
 mod shard_count;
 mod staging;
+mod stash;
 mod upload;
 mod work_directory;
 
@@ -30,9 +32,11 @@ Examples:
 The source is only read. Of a directory, or a server that allows a replication connection, the files
 are copied: all databases and roles. They have the rows of unlogged tables only if the directory was
 stopped cleanly. Of any other server, one database is copied over SQL, by a role that need only
-read. The server's settings that change answers, such as its time zone, come along. Event triggers,
-grants on restricted functions, and passwords are left behind. If an upload of files breaks off,
-the same command resumes it.")]
+read. The server's settings that change answers, such as its time zone, come along. Ordinary roles' passwords
+open `main`, and no fork. Event triggers, grants on restricted functions, and superusers' passwords
+are left behind. Large tables go straight to the
+cluster, so this machine needs no room for them. If an import of files breaks off after the source
+has been read, the same command resumes it.")]
 pub struct Import {
     /// The new tenant
     name: String,
@@ -43,14 +47,15 @@ pub struct Import {
     /// most tables]
     #[arg(long)]
     database: Option<String>,
-    /// How many page servers share its pages; it cannot be changed later [default: 1, doubled
+    /// How many page servers share its pages at first [default: 1, doubled
     /// until each has at most 256 GB, up to 16 and the number of page servers]
     #[arg(long)]
     shards: Option<u8>,
     /// How far back any moment can be read and forked [default: 7days]
     #[arg(long, value_name = "DURATION", value_parser = seconds)]
     history: Option<u64>,
-    /// Copy the source's files, and keep them here meanwhile [default: the temporary directory]
+    /// Copy the source's files, and keep its catalogs, small tables and WAL here meanwhile [default:
+    /// the temporary directory]
     #[arg(long, value_name = "DIRECTORY")]
     work_dir: Option<PathBuf>,
     /// The postgresql.conf of a data directory [default: the one with which it last ran]
@@ -58,7 +63,7 @@ pub struct Import {
     config_file: Option<PathBuf>,
     #[command(flatten)]
     tolerance: Tolerance,
-    /// How many pieces of the files to upload side by side
+    /// How many pieces of the files to upload side by side; each takes up to 40 MB of memory
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u8).range(1..=64))]
     jobs: u8,
     #[command(flatten)]
@@ -90,9 +95,11 @@ impl Import {
         let is_asked_for = self.over_sql.are_given();
         match &self.from {
             Source::Server(text) if is_asked_for || self.work_dir.is_none() => {
-                let server = Server::of_user(text, self.database.as_deref())?;
-                let gives_files = unless_interrupted(server.allows_base_backup());
-                Ok((is_asked_for || !gives_files.await?).then(|| server.clone()))
+                let choose = async {
+                    let server = Server::of_user(text, self.database.as_deref()).await?;
+                    Ok((is_asked_for || !server.allows_base_backup().await?).then_some(server))
+                };
+                unless_interrupted(choose).await
             }
             _ if is_asked_for => {
                 Err(Error::invalid("a copy over SQL needs a running server's URL"))

@@ -20,7 +20,7 @@ pub enum Command {
 impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
         let Self::Draft { from } = self;
-        let snapshot = Snapshot::take(Server::of_user(&from, None)?).await?;
+        let snapshot = Snapshot::take(Server::of_user(&from, None).await?).await?;
         let rules = silt_logical::draft(&snapshot).await?;
         context.output.show(&json!({ "rules": rules }), rules.trim_end())
     }

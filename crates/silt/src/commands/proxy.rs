@@ -1,6 +1,6 @@
 //! `silt proxy`: a forwarder for any application.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use serde_json::json;
@@ -37,11 +37,18 @@ pub struct Proxy {
     #[arg(long, env = "SILT_BRANCH_URL", hide_env_values = true)]
     url: Option<String>,
     /// Where to listen [default: a free port on 127.0.0.1]
-    #[arg(long, value_name = "ADDRESS")]
+    #[arg(long, value_name = "ADDRESS", value_parser = address)]
     listen: Option<SocketAddr>,
     /// Who will read the URL that is printed
     #[arg(long, value_enum, default_value_t)]
     driver: Driver,
+}
+
+/// A name such as `localhost` stands for its first address of IPv4, which more clients can reach.
+fn address(text: &str) -> std::io::Result<SocketAddr> {
+    text.to_socket_addrs()?
+        .min_by_key(SocketAddr::is_ipv6)
+        .ok_or(std::io::ErrorKind::NotFound.into())
 }
 
 impl Proxy {

@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+use std::ffi::c_long;
 use std::time::Duration;
 
 use silt_base::runtimes;
@@ -11,6 +12,9 @@ use silt_wire::Role;
 /// allocator keeps megabytes for each.
 pub const PAGE_SERVER_FILE_THREADS_MAX: usize = 24;
 const RETURN_INTERVAL: Duration = Duration::from_secs(5);
+/// `mi_option_purge_delay`, for which the bindings have no name, and its default in milliseconds.
+const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+const PURGE_DELAY_DEFAULT: c_long = 1000;
 
 pub fn keep_tight(role: Role) {
     // One live byte keeps all of a huge page, and storage nodes have limits to keep to.
@@ -20,6 +24,7 @@ pub fn keep_tight(role: Role) {
         tracing::warn!(%error, "cannot do without huge pages");
     }
     runtimes::return_memory_with(return_free_memory);
+    runtimes::report_shortage_with(purge_at_once);
     tokio::spawn(runtimes::keep_returning_memory());
     std::thread::spawn(keep_returning);
 }
@@ -39,8 +44,41 @@ fn return_free_memory() {
     unsafe { libmimalloc_sys::mi_collect(true) };
 }
 
+/// The allocator otherwise keeps freed memory for a second, and lays its threads' pages over that.
+/// Such a page stays resident however little of it is used: see `journal/bugs/allocator-pages.md`.
+fn purge_at_once(is_short: bool) {
+    // With no delay, it never comes back to what it has put off.
+    return_free_memory();
+    let delay = if is_short { 0 } else { PURGE_DELAY_DEFAULT };
+    // SAFETY: the option is one word, which others only read, and either value is right for them.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, delay) };
+}
+
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    #[test]
+    fn while_memory_is_short_what_is_freed_is_given_back_at_once() {
+        const BYTES: usize = 16 << 20;
+        let resident_kibibytes = || {
+            let status = std::fs::read_to_string("/proc/self/status").unwrap();
+            let rest = status.split_once("VmRSS:").unwrap().1;
+            rest.split_whitespace().next().unwrap().parse::<usize>().unwrap()
+        };
+        let given_back = || {
+            let buffers = std::hint::black_box(vec![vec![1u8; BYTES]; 8]);
+            let before = resident_kibibytes();
+            drop(buffers);
+            before.saturating_sub(resident_kibibytes()) << 10
+        };
+        // SAFETY: it only reads.
+        assert_eq!(unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY) }, PURGE_DELAY_DEFAULT);
+        purge_at_once(true);
+        assert!(given_back() > 7 * BYTES);
+        purge_at_once(false);
+    }
+
     /// Fails if the flag in `.cargo/config.toml` has not reached the allocator's build.
     #[test]
     fn no_thread_keeps_a_page_for_large_buffers() {

@@ -6,6 +6,7 @@
 //! compare them to decide who is at fault.
 
 mod disk;
+mod distance;
 pub(crate) mod peers;
 mod tracker;
 
@@ -17,7 +18,8 @@ use silt_base::{Error, Result};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-pub use self::disk::probe_disk;
+pub use self::disk::{FLUSHES_COUNTED, Flushes, SLOW_FLUSH, probe_disk};
+pub use self::distance::{DISTANT_FROM, is_distant};
 pub use self::peers::read_clock;
 use self::tracker::Tracker;
 pub use self::tracker::{Check, Severity, Symptom};

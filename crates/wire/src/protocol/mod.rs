@@ -5,6 +5,8 @@ pub mod control;
 pub mod gateway;
 pub mod log;
 pub mod pages;
+pub mod reports;
+pub mod usage;
 
 #[cfg(test)]
 mod formats;

@@ -1,6 +1,8 @@
 //! A message on the wire: its length, its checksum, then its `postcard` encoding.
+//!
+//! If the length's highest bit is set, the encoding is compressed with LZ4, and begins with its own length.
 
-use bytes::{BufMut, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use silt_base::{Error, Result, checksum};
@@ -13,6 +15,7 @@ pub(super) const HEADER_BYTES: usize = 8;
 pub(super) const MESSAGE_BYTES_MAX: usize = 80 << 20;
 /// For messages outside a channel. The token of the deepest lineage fits.
 const GREETING_BYTES_MAX: usize = 2 << 20;
+const COMPRESSED: u32 = 1 << 31;
 
 pub(super) fn encode(message: &impl Serialize, into: &mut BytesMut) -> Result<()> {
     let start = into.len();
@@ -29,9 +32,20 @@ pub(super) fn encode(message: &impl Serialize, into: &mut BytesMut) -> Result<()
     Ok(())
 }
 
+/// Makes one encoded message shorter, if it can. The checksum stays that of the plain bytes.
+pub(super) fn compress(frame: &mut BytesMut) {
+    let packed = lz4_flex::block::compress_prepend_size(&frame[HEADER_BYTES..]);
+    if HEADER_BYTES + packed.len() < frame.len() {
+        frame[..4].copy_from_slice(&(packed.len() as u32 | COMPRESSED).to_le_bytes());
+        frame.truncate(HEADER_BYTES);
+        frame.put_slice(&packed);
+    }
+}
+
 pub(super) struct Header {
     pub length: usize,
     checksum: u32,
+    is_compressed: bool,
 }
 
 impl Header {
@@ -43,13 +57,38 @@ impl Header {
                 "a message of {length} bytes is too large"
             )));
         }
-        Ok(Self { length, checksum: (both >> 32) as u32 })
+        Ok(Self { length, checksum: (both >> 32) as u32, is_compressed: false })
+    }
+
+    /// Like [`Self::parse`], for a message that may be compressed.
+    pub fn parse_either(mut bytes: [u8; HEADER_BYTES]) -> Result<Self> {
+        let length = u64::from_le_bytes(bytes) as u32;
+        bytes[..4].copy_from_slice(&(length & !COMPRESSED).to_le_bytes());
+        let is_compressed = length & COMPRESSED != 0;
+        Ok(Self { is_compressed, ..Self::parse(bytes, MESSAGE_BYTES_MAX)? })
     }
 
     pub fn check(&self, body: &[u8]) -> Result<()> {
         let intact = body.len() == self.length && checksum(body) == self.checksum;
-        if intact { Ok(()) } else { Err(connection_failed("a message is damaged")) }
+        if intact { Ok(()) } else { Err(damaged()) }
     }
+
+    /// The message's encoding, given the bytes that followed this header.
+    pub fn open(self, body: Bytes) -> Result<Bytes> {
+        if !self.is_compressed {
+            return self.check(&body).map(|()| body);
+        }
+        let sized = lz4_flex::block::uncompressed_size(&body).ok();
+        // LZ4 shrinks nothing by more than this, so a claimed length costs little more than its bytes.
+        let length_max = MESSAGE_BYTES_MAX.min(body.len() * 256);
+        let (length, packed) = sized.filter(|it| it.0 <= length_max).ok_or_else(damaged)?;
+        let plain = lz4_flex::block::decompress(packed, length).map_err(|_| damaged())?;
+        Self { length, ..self }.check(&plain).map(|()| plain.into())
+    }
+}
+
+fn damaged() -> Error {
+    connection_failed("a message is damaged")
 }
 
 pub(super) fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
@@ -84,4 +123,38 @@ pub(super) async fn read_within(
     stream.take(header.length as u64).read_to_end(&mut body).await.map_err(connection_failed)?;
     header.check(&body)?;
     Ok(body)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn open(frame: &[u8]) -> Result<Vec<u8>> {
+        let header = Header::parse_either(*frame.first_chunk().unwrap())?;
+        let body = frame.get(HEADER_BYTES..HEADER_BYTES + header.length).ok_or_else(damaged)?;
+        decode(&header.open(Bytes::copy_from_slice(body))?)
+    }
+
+    fn compressed(message: &Vec<u8>) -> BytesMut {
+        let mut frame = BytesMut::new();
+        encode(message, &mut frame).unwrap();
+        compress(&mut frame);
+        frame
+    }
+
+    #[test]
+    fn a_compressed_message_opens_as_it_was_or_not_at_all() {
+        for message in [vec![0; 16 << 20], vec![], (0..999).map(|_| rand::random()).collect()] {
+            assert!(open(&compressed(&message)).unwrap() == message);
+        }
+        let message = b"a row of a table, ".repeat(500);
+        let frame = compressed(&message);
+        assert!(frame.len() < 200);
+        assert!(Header::parse(*frame.first_chunk().unwrap(), MESSAGE_BYTES_MAX).is_err());
+        for bit in 0..8 * frame.len() {
+            let mut flipped = frame.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(open(&flipped).ok().is_none_or(|it| it == message), "bit {bit}");
+        }
+    }
 }

@@ -291,6 +291,17 @@ pub fn keep_alive(socket: &TcpStream) -> std::io::Result<()> {
     SockRef::from(socket).set_tcp_keepalive(&probes)
 }
 
+/// Like [`keep_alive`], between a client and its gateway. A session outlives a gap of 90 s in its
+/// client's network, and a client that has vanished keeps its locks for two minutes.
+pub fn keep_client_alive(socket: &TcpStream) -> std::io::Result<()> {
+    const IDLE: Duration = Duration::from_secs(20);
+    const INTERVAL: Duration = Duration::from_secs(10);
+    const PROBES: u32 = 11;
+    socket.set_nodelay(true)?;
+    let probes = TcpKeepalive::new().with_time(IDLE).with_interval(INTERVAL).with_retries(PROBES);
+    SockRef::from(socket).set_tcp_keepalive(&probes)
+}
+
 /// Bounds the wait for a peer to take what was sent. A relayed session has no such bound, since a
 /// busy backend or a slow client may rightly leave its input unread for hours.
 pub(super) fn limit_silence(socket: &TcpStream, protocol: Protocol) -> std::io::Result<()> {
@@ -308,6 +319,17 @@ pub(super) fn limit_silence(socket: &TcpStream, protocol: Protocol) -> std::io::
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_client_is_probed_for_longer_than_a_gap_of_90_seconds_wherever_that_begins() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        keep_client_alive(&stream).unwrap();
+        let socket = SockRef::from(&stream);
+        let later_probes = socket.tcp_keepalive_retries().unwrap() - 1;
+        assert!(later_probes * socket.tcp_keepalive_interval().unwrap() > Duration::from_secs(90));
+        assert_eq!(socket.tcp_user_timeout().unwrap(), None);
+    }
 
     #[tokio::test]
     async fn an_idle_connection_is_probed_several_times_before_it_is_given_up() {

@@ -85,7 +85,8 @@ pub fn channel<Out, In>(stream: Stream) -> (Sender<Out>, Receiver<In>) {
     tokio::spawn(Arc::clone(&shared).flush_when_stalled(abandoned.clone()));
     let closed = shared.closed.clone();
     let sender = Sender { shared, _last: Arc::new(abandoned.drop_guard()), message: PhantomData };
-    (sender, Receiver { reader, buffer: BytesMut::new(), closed, message: PhantomData })
+    let buffer = BytesMut::new();
+    (sender, Receiver { reader, buffer, closed, takes_compressed: false, message: PhantomData })
 }
 
 struct Outbox {
@@ -115,6 +116,12 @@ impl Outbox {
         self.is_stalled = false;
         Poll::Ready(Ok(()))
     }
+}
+
+fn encode_apart(message: &impl Serialize) -> Result<BytesMut> {
+    let length = postcard::experimental::serialized_size(message).unwrap_or_default();
+    let mut encoded = BytesMut::with_capacity(HEADER_BYTES + length.min(MESSAGE_BYTES_MAX));
+    frame::encode(message, &mut encoded).map(|()| encoded)
 }
 
 fn release_if_large(empty: &mut BytesMut) {
@@ -177,6 +184,13 @@ impl<T: Serialize> Sender<T> {
     pub fn send(&self, message: &T) -> Result<()> {
         self.send_any(message)
     }
+
+    /// Like [`Self::send`], to a peer whose receiver [takes that](Receiver::take_compressed).
+    pub fn send_compressed(&self, message: &T) -> Result<()> {
+        let mut encoded = encode_apart(message)?;
+        frame::compress(&mut encoded);
+        self.send_encoded(encoded)
+    }
 }
 
 impl<T> Sender<T> {
@@ -186,9 +200,10 @@ impl<T> Sender<T> {
 
     /// For one of many threads that send at once: it encodes before it takes its turn.
     pub(super) fn send_beside_others(&self, message: &impl Serialize) -> Result<()> {
-        let length = postcard::experimental::serialized_size(message).unwrap_or_default();
-        let mut encoded = BytesMut::with_capacity(HEADER_BYTES + length.min(MESSAGE_BYTES_MAX));
-        frame::encode(message, &mut encoded)?;
+        self.send_encoded(encode_apart(message)?)
+    }
+
+    fn send_encoded(&self, encoded: BytesMut) -> Result<()> {
         self.enqueue(|queue| {
             queue.unsplit(encoded);
             Ok(())
@@ -254,6 +269,7 @@ pub struct Receiver<T> {
     reader: ReadHalf,
     buffer: BytesMut,
     closed: CancellationToken,
+    takes_compressed: bool,
     message: PhantomData<fn() -> T>,
 }
 
@@ -270,6 +286,11 @@ impl<T> Receiver<T> {
         self.read_frame().await.inspect_err(|_| self.closed.cancel())
     }
 
+    /// From now on a compressed message is opened, and not taken for one that is too large.
+    pub fn take_compressed(&mut self) {
+        self.takes_compressed = true;
+    }
+
     /// Whether more has already arrived.
     pub fn has_buffered(&self) -> bool {
         !self.buffer.is_empty()
@@ -279,12 +300,15 @@ impl<T> Receiver<T> {
         loop {
             let mut missing = 0;
             if let Some(header) = self.buffer.first_chunk() {
-                let header = Header::parse(*header, MESSAGE_BYTES_MAX)?;
+                let header = match self.takes_compressed {
+                    true => Header::parse_either(*header)?,
+                    false => Header::parse(*header, MESSAGE_BYTES_MAX)?,
+                };
                 missing = (HEADER_BYTES + header.length).saturating_sub(self.buffer.len());
                 if missing == 0 {
                     self.buffer.advance(HEADER_BYTES);
                     let body = self.buffer.split_to(header.length).freeze();
-                    return header.check(&body).map(|()| body);
+                    return header.open(body);
                 }
             } else if self.buffer.is_empty() {
                 release_if_large(&mut self.buffer);

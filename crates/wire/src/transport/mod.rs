@@ -23,9 +23,10 @@ pub(crate) use greeting::Greeter;
 #[cfg(test)]
 pub(crate) use greeting::{Greeting, Sequel};
 pub use greeting::{Incoming, Protocol};
-pub use handshake::{Dialer, Outgoing, Stream, keep_alive};
+pub use handshake::{Dialer, Outgoing, Stream, keep_alive, keep_client_alive};
 pub(crate) use handshake::{Peer, is_local};
 pub use messages::{Receiver, Sender, channel};
+pub(crate) use vanished::tcp_info;
 pub use vanished::until_peer_vanishes;
 pub use versions::{Version, Versions};
 

@@ -5,7 +5,7 @@
 //! whose client is only slow to read. Such a peer still answers, so this looks for that.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 use super::Stream;
@@ -24,7 +24,7 @@ async fn watch(socket: OwnedFd, limit: Duration) {
     let (interval, mut failed_checks) = (limit / CHECKS, 0);
     while failed_checks < CHECKS {
         tokio::time::sleep(interval).await;
-        let is_unanswered = tcp_info(&socket).is_ok_and(|info| {
+        let is_unanswered = tcp_info(socket.as_fd()).is_ok_and(|info| {
             // A peer with a full buffer may drop a segment too, but it answers each retransmission.
             info.tcpi_retransmits > 0 && info.tcpi_last_ack_recv > info.tcpi_last_data_sent
         });
@@ -33,7 +33,7 @@ async fn watch(socket: OwnedFd, limit: Duration) {
 }
 
 #[expect(unsafe_code, reason = "no safe wrapper has TCP_INFO")]
-fn tcp_info(socket: &OwnedFd) -> io::Result<libc::tcp_info> {
+pub(crate) fn tcp_info(socket: BorrowedFd) -> io::Result<libc::tcp_info> {
     // SAFETY: the struct holds only integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let (fd, mut length) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);

@@ -18,6 +18,8 @@ pub struct Version(pub u32);
 impl Version {
     /// From this one on, a host can admit a session for a forwarder.
     pub const FORWARDED_SESSIONS: Self = Self(13);
+    /// From this one on, an acceptor takes compressed frames from a writer.
+    pub const COMPRESSED_WAL: Self = Self(14);
 }
 
 /// All versions from `oldest` to `newest`.
@@ -30,7 +32,7 @@ pub struct Versions {
 impl Versions {
     /// What this program speaks. Raise `newest` when a released compact message changes, and keep
     /// its old form for older connections. Raising `oldest` makes an upgrade stop the whole cluster.
-    pub const SUPPORTED: Self = Self { oldest: Version(12), newest: Version(13) };
+    pub const SUPPORTED: Self = Self { oldest: Version(12), newest: Version(14) };
 
     /// The server's choice. A refusal is read at both ends, so it names them by their part.
     pub(super) fn agree_with(self, client: Self) -> Result<Version> {

@@ -340,3 +340,26 @@ fn a_full_disk_that_has_no_reserve_left_still_starts() {
     let refusal = Bench::open(disk, later).err().map(|error| error.kind());
     assert_ne!(refusal, Some(ErrorKind::Busy), "it cannot start");
 }
+
+#[test]
+fn a_silent_writer_is_remembered_after_its_timeline_has_left_memory_and_for_one_move() {
+    use silt_consensus::WriterNews;
+    let (mut bench, ids) = (Bench::new(), [0, 1].map(log_id));
+    for id in ids {
+        bench.elect(id, START).unwrap();
+        bench.append(id, 100).unwrap();
+        bench.trim_all(id);
+    }
+    let news_in = |bench: &mut Bench, id, generation| {
+        let mut poll = bench.request(Action::Poll);
+        Arc::make_mut(&mut poll.membership).generation = silt_base::Generation(generation);
+        poll.from_writer = false;
+        bench.perform(id, Task::Request(poll)).unwrap().reply.unwrap().status.news
+    };
+    (0..3).for_each(|_| bench.wait(tables::IDLE_AFTER).unwrap());
+    assert_eq!(bench.store.timelines_in_memory(), 0);
+    let news = [1, 3, 4].map(|generation| news_in(&mut bench, ids[0], generation));
+    assert_eq!(news, [WriterNews::default(), WriterNews::default(), WriterNews::UNKNOWN]);
+    bench.wait(writers::REMEMBERED_FOR).unwrap();
+    assert_eq!(news_in(&mut bench, ids[1], 1), WriterNews::UNKNOWN);
+}

@@ -40,6 +40,8 @@ const COSTS: &[Cost] = &[
         "catalog_calls",
         &["silt_controller_catalog_reads_total", "silt_controller_catalog_commit_seconds_count"],
     ),
+    ("etcd_reads", &["silt_etcd_reads_total"]),
+    ("etcd_commits", &["silt_etcd_commits_total"]),
     ("quorum_commits", &["silt_compute_commit_seconds_count"]),
     ("page_server_calls", &["silt_compute_read_seconds_count"]),
     ("host_misses", &["silt_compute_miss_seconds_count"]),

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use humantime::parse_duration;
 use silt_api::{Node, NodeRole};
 use silt_base::{Context, Error, NodeName, Result};
+use silt_forwarder::Route;
 use tokio::time::sleep_until;
 
 use super::plan::{Kind, Plan};
@@ -35,6 +36,9 @@ pub struct Options {
     /// The time between two of them
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     recovery: Duration,
+    /// During those faults, primaries connect through forwarders, as with `silt proxy`
+    #[arg(long, requires = "faults")]
+    forwarded_primaries: bool,
 }
 
 /// One fault and the recovery from it.
@@ -68,7 +72,8 @@ pub async fn run(cluster: &Cluster, options: Options, mut job: super::Options) -
     // Nothing is promised for a cold tenant while object storage is down.
     plan.runs.retain(|run| run.due < length && run.kind != Kind::ColdTenant);
     progress("loading tenants, and making what runs start from");
-    let mut tenants = Tenants::set_up(cluster, &plan).await?;
+    let route = if options.forwarded_primaries { Route::Forwarded } else { Route::Direct };
+    let mut tenants = Tenants::set_up_by(cluster, &plan, route).await?;
     let runs = tenants.prepare(&plan.runs).await?;
     tenants.expect_faults();
     tenants.records_per_second().await;
@@ -95,8 +100,7 @@ pub async fn run(cluster: &Cluster, options: Options, mut job: super::Options) -
         let seconds = (period.ended - period.began).as_secs_f64();
         let rates: Samples = steps.iter().map(|times| times.len() as f64 / seconds).collect();
         report.distribution("primary_commits_per_second", &period.name, rates);
-        let pauses = steps.iter().filter_map(|times| times.iter().copied().max());
-        report.distribution("primary_pause_ms", &period.name, Samples::of_durations(pauses));
+        super::primaries::report_stalls(&mut report, &period.name, steps, period.began);
     }
     Ok(report)
 }

@@ -12,6 +12,7 @@ use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
 
 use super::spec::{StartOptions, Storage};
 use super::{ComputePlan, Waker, announcements};
+use crate::cluster::hosts::{self, PlacementHints};
 use crate::rows::Timeline;
 
 const PAUSE: Duration = Duration::from_millis(50);
@@ -129,7 +130,17 @@ impl Waker {
         } else if !is_lost || self.computes.is_still_served(compute).await {
             tokio::time::sleep(PAUSE).await;
         } else {
-            self.computes.record_lost(compute).await?;
+            // Its sessions go on when its host is back, unless a successor can take their place.
+            let postgres = Some(launch.plan.timeline.tenant.postgres);
+            let hints = PlacementHints { postgres, ..PlacementHints::default() };
+            let successor = hosts::host(&self.nodes.roster(), hints).map(drop);
+            match successor {
+                Err(none) if !hosts::is_worth_waiting(&self.nodes.roster(), &none) => {
+                    return Err(none);
+                }
+                Err(_) => tokio::time::sleep(PAUSE).await,
+                Ok(()) => self.computes.record_lost(compute).await?,
+            }
         }
         Ok(Outcome::Again(error))
     }
@@ -173,8 +184,13 @@ impl Waker {
             Some(spec) => spec.clone(),
             None => self.read_spec(launch, options).await?,
         };
-        let host = self.computes.host(compute);
-        let error = match self.nodes.unless_down(compute.host, host.start(spec)).await {
+        let start = async {
+            match plan.mode {
+                ComputeMode::Replica => Box::pin(self.start_replica(plan, spec)).await,
+                _ => self.computes.host(compute).start(spec).await,
+            }
+        };
+        let error = match self.nodes.unless_down(compute.host, start).await {
             Ok(info) => return Ok(Outcome::Running(info)),
             Err(error) => error,
         };

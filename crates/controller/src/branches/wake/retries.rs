@@ -7,7 +7,7 @@ use silt_wire::ComputeMode;
 use silt_wire::protocol::compute::{ComputeInfo, host_is_stopping};
 
 use super::launch::Outcome;
-use super::{Occasion, WAKE_TIMEOUT, Waker};
+use super::{Occasion, Recorded, WAKE_TIMEOUT, Waker};
 use crate::branches::BranchPath;
 use crate::cluster::hosts::{self, PlacementHints};
 use crate::metrics::METRICS;
@@ -30,7 +30,7 @@ impl Waker {
         let (mut avoid, mut declined, mut refusals) = (Vec::new(), Vec::new(), Vec::new());
         let gateway = match occasion {
             Occasion::Login { gateway, .. } => Some(gateway),
-            Occasion::Start(_) | Occasion::Takeover(_) => None,
+            Occasion::Start(_) | Occasion::Takeover(_) | Occasion::Replica { .. } => None,
         };
         let is_gateway_in_url = self.logins.gateway_address.is_none();
         let (controller, mut postgres) = (Some(self.nodes.me()), None);
@@ -54,7 +54,12 @@ impl Waker {
                     tokio::time::sleep(PAUSE_FOR_HOST).await;
                     continue;
                 }
-                launch => launch?,
+                Err(error) => return Err(error),
+                Ok(Recorded::SilentHost(host)) => {
+                    avoid.push(host);
+                    continue;
+                }
+                Ok(Recorded::Compute(launch)) => launch,
             };
             let (plan, host) = (&launch.plan, launch.plan.compute.host);
             if plan.mode == ComputeMode::Writer {

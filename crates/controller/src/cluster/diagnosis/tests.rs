@@ -20,6 +20,8 @@ struct Scene {
     /// Which node's check has been failing for how long.
     failing: Vec<(&'static str, Check, Duration)>,
     silent: Vec<&'static str>,
+    distant: Vec<&'static str>,
+    slow_flushes: Vec<(&'static str, u8)>,
     /// How often a node has been taken out or let in.
     changes: usize,
 }
@@ -27,7 +29,8 @@ struct Scene {
 impl Scene {
     fn new() -> Self {
         let roster = roster_of(Role::Acceptor, &[]);
-        let mut scene = Self { roster, failing: Vec::new(), silent: Vec::new(), changes: 0 };
+        let (failing, silent, distant, slow_flushes) = Default::default();
+        let mut scene = Self { roster, failing, silent, distant, slow_flushes, changes: 0 };
         scene.after(2 * PROBATION);
         scene
     }
@@ -53,7 +56,10 @@ impl Scene {
                     let symptoms =
                         own.map(|&(_, check, lasted)| Symptom { check, lasted, error: None });
                     hear(&mut self.roster, role, node, |it| {
-                        it.status.symptoms = symptoms.collect()
+                        it.status.symptoms = symptoms.collect();
+                        it.status.is_distant = self.distant.contains(node);
+                        let slow = self.slow_flushes.iter().find(|(whose, _)| whose == node);
+                        it.status.slow_flushes = slow.map_or(0, |it| it.1);
                     });
                 }
             }
@@ -169,4 +175,27 @@ fn a_controller_without_the_catalog_does_not_lead() {
     let mut scene = Scene::new();
     scene.fail("c1", Check::Catalog).after(seconds(3));
     assert!(scene.roster.is_leader(name("c2")) && !scene.roster.is_leader(name("c1")));
+}
+
+#[test]
+fn a_slow_zone_gets_no_new_work_and_gives_up_its_shards_but_keeps_its_acceptor() {
+    let mut scene = Scene::new();
+    scene.distant = vec!["a1", "c1", "g1", "h1", "p1"];
+    let out = ["c1", "g1", "h1", "p1"].map(|node| (node.to_owned(), Health::Degraded));
+    assert_eq!(scene.after(seconds(1)), out);
+    assert_eq!(scene.after(2 * GONE_AFTER), out, "nothing on it is ended");
+    assert_eq!(["p1", "p2"].map(|it| scene.roster.gives_up_shards(name(it))), [true, false]);
+    scene.distant.clear();
+    assert_eq!(scene.after(2 * PROBATION), []);
+}
+
+#[test]
+fn slowness_takes_out_only_the_exception_and_hides_no_other_fault() {
+    let mut scene = Scene::new();
+    scene.slow_flushes = vec![("h1", 3), ("p1", 4), ("p2", 1), ("a1", 2)];
+    assert_eq!(scene.after(seconds(9)), only("h1", Health::Degraded));
+    scene.slow_flushes.push(("h2", 4));
+    scene.distant = vec!["c1", "c2", "g1", "g2", "h1", "h2", "p1", "p2"];
+    assert_eq!(scene.after(2 * PROBATION), []);
+    assert_eq!(scene.fail("h2", Check::Disk).after(seconds(10)), only("h2", Health::Broken));
 }

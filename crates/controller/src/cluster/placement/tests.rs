@@ -112,9 +112,9 @@ fn shards_of_one_tenant_go_to_different_servers_and_zones() {
 fn a_shard_stays_through_a_restart_and_leaves_a_server_that_is_down() {
     let mut roster = roster_of(Role::PageServer, &[("a", 0), ("b", 0)]);
     hear(&mut roster, Role::PageServer, "a", |node| node.health = Health::Starting);
-    assert_eq!(rescuer(&roster, TenantId(1), owned_by("a", 0), &[]), None);
+    assert_eq!(rescuer(&roster, TenantId(1), &[name("a")], 0), None);
     hear(&mut roster, Role::PageServer, "a", |node| node.health = Health::Down);
-    assert_eq!(rescuer(&roster, TenantId(1), owned_by("a", 0), &[]), Some(name("b")));
+    assert_eq!(rescuer(&roster, TenantId(1), &[name("a")], 0), Some(name("b")));
 }
 
 #[test]
@@ -129,7 +129,8 @@ fn only_a_newer_and_much_lighter_server_takes_load() {
 #[test]
 fn the_readers_of_a_silent_server_are_spread() {
     let roster = roster_of(Role::PageServer, &[("a", 0), ("b", 0), ("c", 0), ("d", 0)]);
-    let routes = Vec::from_iter((0..300).map(|_| route(&roster, TenantId::generate(), name("a"))));
+    let routes =
+        Vec::from_iter((0..300).map(|_| route(&roster, TenantId::generate(), name("a"), &[])));
     for second in ["b", "c", "d"].map(name) {
         assert!(routes.iter().any(|route| route[..2] == [name("a"), second]));
     }
@@ -140,7 +141,7 @@ fn a_route_spans_three_zones() {
     let servers = [("a1", 0), ("a2", 0), ("a3", 0), ("b1", 0), ("b2", 7), ("c1", 8), ("c2", 9)];
     let roster = roster_of(Role::PageServer, &servers);
     for tenant in (0..100).map(TenantId) {
-        let route = route(&roster, tenant, name("a1"));
+        let route = route(&roster, tenant, name("a1"), &[]);
         let mut zones = Vec::from_iter(route.iter().map(|server| &server.as_str()[..1]));
         zones.sort_unstable();
         assert_eq!(zones, ["a", "b", "c"]);
@@ -188,8 +189,26 @@ fn a_shard_fails_over_to_the_server_that_was_second_in_its_route() {
         hear(&mut roster, Role::PageServer, server, |node| node.status.load = load);
     }
     let tenants = || (0..20).map(TenantId);
-    let standbys = Vec::from_iter(tenants().map(|it| route(&roster, it, name("a"))[1]));
+    let standbys = Vec::from_iter(tenants().map(|it| routes(&roster, it, &[name("a")])[0][1]));
     hear(&mut roster, Role::PageServer, "a", |node| node.row.is_draining = true);
-    let rescuers = tenants().filter_map(|it| successor(&roster, it, owned_by("a", 0), &[]));
+    let rescuers = tenants().filter_map(|it| successor(&roster, it, &[name("a")], 0));
     assert_eq!(Vec::from_iter(rescuers), standbys);
+}
+
+#[test]
+fn the_shards_of_one_owner_go_to_different_servers_and_each_to_its_standby() {
+    let mut roster = roster_of(Role::PageServer, &[("a", 0), ("b", 0), ("c", 0), ("d", 0)]);
+    let before = owners_after_split(&roster, &[name("a")], 12);
+    let counts = |owners: &[_]| ["a", "b", "c", "d"].map(|it| count_of(name(it), owners));
+    assert_eq!((before[0], counts(&before)), (name("a"), [3; 4]));
+    let planned = Vec::from_iter((0..20).map(|it| routes(&roster, TenantId(it), &before)));
+    hear(&mut roster, Role::PageServer, "a", |node| node.health = Health::Down);
+    for (tenant, routes) in (0..).map(TenantId).zip(planned) {
+        let mut owners = before.clone();
+        for number in (0..owners.len()).filter(|it| before[*it] == name("a")) {
+            owners[number] = rescuer(&roster, tenant, &owners, number).unwrap();
+            assert_eq!(owners[number], routes[number][1]);
+        }
+        assert_eq!(counts(&owners), [0, 4, 4, 4]);
+    }
 }

@@ -18,8 +18,10 @@ impl CatalogRollbackGuard {
     }
 
     pub(super) async fn check_against(&self, listing: &Listing, own: Option<Raise>) -> Result<()> {
-        check(self.edition().await?, listing.latest)?;
-        let known = self.rows.get(&Key::all()).await?.unwrap_or_default();
+        let raises = Key::all();
+        let (edition, known) = tokio::try_join!(self.edition(), self.rows.get(&raises))?;
+        check(edition, listing.latest)?;
+        let known = known.unwrap_or_default();
         let listing = self.copies.extend(listing, &known).await?;
         check_own(&known, own, listing.latest)?;
         check_raises(&known, listing.raises.iter(), listing.latest)

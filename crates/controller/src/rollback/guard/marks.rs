@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering::SeqCst;
 
 use silt_base::{Error, ErrorKind, Result};
+use silt_catalog::at_leisure;
 use tokio::time::sleep;
 
 use super::{CHANGES_NOTED_MAX, CatalogRollbackGuard, INTERVAL};
@@ -23,13 +24,13 @@ impl CatalogRollbackGuard {
     }
 
     /// A raise that only witnesses confirm has no time to list the marks, but this controller knows
-    /// its own. They go at once, since one that starts without its witnesses shows no marked change.
+    /// its own. They go within a second, since one that starts without its witnesses shows no marked change.
     pub(super) async fn keep_forgetting_witnessed(&self) -> Infallible {
         let mut witnessed = self.uncopied.subscribe();
         loop {
             witnessed.changed().await.expect("the sender is in `self`");
             let marks = self.rows.take_own_marks(self.commits_confirmed.load(SeqCst));
-            if let Err(error) = self.rows.forget_confirmed(&marks).await {
+            if let Err(error) = at_leisure(self.rows.forget_confirmed(&marks)).await {
                 tracing::debug!(%error, "cannot forget confirmed changes");
                 sleep(INTERVAL).await;
             }
@@ -41,8 +42,8 @@ impl CatalogRollbackGuard {
     pub(super) async fn keep_forgetting_leftovers(&self) -> Error {
         let mut seen = Vec::new();
         loop {
-            // By then a controller that is well has confirmed even the commits that nobody awaits.
-            sleep(2 * INTERVAL).await;
+            // By then a controller that is well has forgotten even the marks that nobody awaits.
+            sleep(3 * INTERVAL).await;
             match self.forget_leftovers(&mut seen).await {
                 Err(error) if error.kind() == ErrorKind::Damaged => return error,
                 Err(error) => tracing::debug!(%error, "cannot forget confirmed changes"),

@@ -270,7 +270,9 @@ impl CatalogRollbackGuard {
                     self.check_current().await?;
                     listed_at = Instant::now();
                     // A controller may have died before it forgot them, or had too many to note.
-                    if self.rows.first(&Key::<Unconfirmed>::all()).await?.is_some() {
+                    // With the lease, `keep_forgetting_leftovers` sees to them.
+                    let is_leased = self.lease.lock().is_held();
+                    if !is_leased && self.rows.first(&Key::<Unconfirmed>::all()).await?.is_some() {
                         self.confirm().await?;
                     }
                 }

@@ -33,9 +33,12 @@ pub struct Faults {
     pub steps_left: Option<u64>,
     /// Puts fail and all else works, as when the store is full.
     pub is_read_only: bool,
+    /// The next put of a layer takes this long.
+    pub next_put_stalls: Option<Duration>,
     pub gets: u64,
     pub lists: u64,
     pub puts: u64,
+    pub put_bytes: u64,
     /// Each put of a layer that is under way holds a clone.
     pub putting: Arc<()>,
     random: ChaCha8Rng,
@@ -49,9 +52,11 @@ impl Link {
             delay_max_ms: 0,
             steps_left: None,
             is_read_only: false,
+            next_put_stalls: None,
             gets: 0,
             lists: 0,
             puts: 0,
+            put_bytes: 0,
             putting: Arc::default(),
             random: ChaCha8Rng::seed_from_u64(seed),
         };
@@ -97,8 +102,14 @@ fn unused<T>() -> Result<T> {
 impl ObjectStore for Link {
     async fn put_opts(&self, path: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
         self.faults.lock().puts += 1;
-        let _putting =
+        self.faults.lock().put_bytes += bytes.content_length() as u64;
+        let putting =
             path.as_ref().contains("/layers/").then(|| self.faults.lock().putting.clone());
+        if let Some(stall) =
+            putting.as_ref().and_then(|_| self.faults.lock().next_put_stalls.take())
+        {
+            tokio::time::sleep(stall).await;
+        }
         if self.faults.lock().is_read_only {
             return Err(Error::Generic { store: "test", source: "it is read-only".into() });
         }

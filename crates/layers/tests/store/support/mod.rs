@@ -5,13 +5,13 @@ pub mod faults;
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt};
-use object_store::ObjectMeta;
 use object_store::memory::InMemory;
+use object_store::{ObjectMeta, ObjectStoreExt};
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use silt_base::{
@@ -20,6 +20,7 @@ use silt_base::{
 };
 use silt_layers::{
     Batch, Confirm, ImageWriter, Options, Origin, Owner, Store, Timeline, TimelineName, Tuning,
+    scrub_timeline,
 };
 use silt_objects::{Objects, classify};
 use tempfile::TempDir;
@@ -28,7 +29,7 @@ use self::faults::Link;
 
 pub const IMAGE: ImageId = ImageId(1);
 pub const START: Lsn = Lsn(1000);
-pub const VERSION: ClusterVersion = ClusterVersion::LARGE_TENANTS;
+pub const VERSION: ClusterVersion = ClusterVersion::PRIMARIES;
 /// That of release 0.3, whose directories have no pages.
 pub const OLD_VERSION: ClusterVersion = ClusterVersion::RECORDED_ENDINGS;
 pub const PAGE_BYTES: usize = 256;
@@ -119,6 +120,8 @@ pub struct World {
     /// That of the image, and of the nodes that start from now on.
     pub version: ClusterVersion,
     generations: Arc<Mutex<HashMap<TimelineName, Generation>>>,
+    /// The count of the last split. No shard of a smaller count is claimed or confirmed again.
+    pub split_count: Arc<AtomicU8>,
 }
 
 pub struct Node {
@@ -146,7 +149,8 @@ impl World {
         version: ClusterVersion,
         tuning: Tuning,
     ) -> Self {
-        let world = Self { objects, version, generations: Arc::default() };
+        let (generations, split_count) = Default::default();
+        let world = Self { objects, version, generations, split_count };
         let mut writer = ImageWriter::with_tuning(world.objects.clone(), IMAGE, version, tuning);
         for (key, value) in contents {
             writer.put(key, &value).await.unwrap();
@@ -179,6 +183,13 @@ impl World {
         Node { store, link, directory, world: self.clone(), claims, has_lost_catalog }
     }
 
+    /// As if an owner that is gone had claimed one.
+    pub fn skip_generation(&self, name: TimelineName) {
+        let mut generations = self.generations.lock();
+        let generation = generations.entry(name).or_default();
+        *generation = generation.next();
+    }
+
     /// The objects whose paths contain `part`.
     pub async fn list(&self, part: &str) -> Vec<ObjectMeta> {
         let all: Vec<_> = self.objects.list(None).try_collect().await.unwrap();
@@ -186,7 +197,23 @@ impl World {
     }
 
     pub async fn layers(&self, name: TimelineName) -> Vec<ObjectMeta> {
-        self.list(&format!("{}/{}/layers", name.timeline, name.shard)).await
+        let mut found = self.list(&format!("{}/{}/layers", name.timeline, name.shard)).await;
+        found.retain(|object| !object.location.as_ref().contains("-part-"));
+        found
+    }
+
+    /// [`Self::layers`] leaves out the parts of manifests. One is an orphan if a scrub does not miss it.
+    pub async fn assert_no_part_is_an_orphan(&self, name: TimelineName) {
+        let folder = format!("{}/{}/layers", name.timeline, name.shard);
+        for path in self.list("-part-").await.into_iter().map(|object| object.location) {
+            if path.as_ref().contains(&folder) {
+                let bytes = self.objects.get(&path).await.unwrap().bytes().await.unwrap();
+                self.objects.delete(&path).await.unwrap();
+                let problems = scrub_timeline(&self.objects, name).await.unwrap().problems;
+                assert_eq!(problems.len(), 1, "{path} is an orphan");
+                self.objects.put(&path, bytes.into()).await.unwrap();
+            }
+        }
     }
 
     pub async fn stored_bytes(&self, name: TimelineName) -> u64 {
@@ -245,8 +272,13 @@ impl Node {
     /// Claims a generation, which supersedes any other owner without its knowledge.
     pub async fn try_own(&self, timeline: &Timeline) -> Result<Owner> {
         let (name, generations) = (timeline.name(), &self.world.generations);
-        let claim = |generation: &mut Generation| *generation = generation.next();
-        let claimed = *generations.lock().entry(name).and_modify(claim).or_insert(Generation(1));
+        if name.shard.count < self.world.split_count.load(Relaxed) {
+            return Err(Error::superseded("the shard was split"));
+        }
+        let line = name.shard.predecessors().chain([name.shard]);
+        let last = |shard| generations.lock().get(&TimelineName { shard, ..name }).copied();
+        let claimed = line.filter_map(last).max().unwrap_or_default().next();
+        generations.lock().insert(name, claimed);
         self.claims.lock().insert(name, claimed);
         self.own_again(timeline).await
     }
@@ -254,17 +286,20 @@ impl Node {
     /// Owns a timeline under the generation that this node last claimed for it, if any.
     pub async fn own_again(&self, timeline: &Timeline) -> Result<Owner> {
         let (name, link) = (timeline.name(), self.link.clone());
-        let generations = self.world.generations.clone();
+        let world = self.world.clone();
         let claimed = *self.claims.lock().get(&name).ok_or(Error::superseded("never claimed"))?;
         let has_lost_catalog = self.has_lost_catalog.clone();
         let confirm: Confirm = Arc::new(move |generation, _| {
             if has_lost_catalog.load(Relaxed) {
                 return async { Err(Error::unavailable("the catalog is silent")) }.boxed();
             }
-            let (link, generations) = (link.clone(), generations.clone());
+            let (link, world) = (link.clone(), world.clone());
             async move {
-                let newest = link.request(async { generations.lock()[&name] }).await;
-                match newest.map_err(classify)? == generation {
+                let stands = async {
+                    world.generations.lock()[&name] == generation
+                        && name.shard.count >= world.split_count.load(Relaxed)
+                };
+                match link.request(stands).await.map_err(classify)? {
                     true => Ok(()),
                     false => Err(Error::superseded("a newer generation was claimed")),
                 }

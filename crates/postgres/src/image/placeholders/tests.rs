@@ -34,6 +34,7 @@ fn prepare(source: &StagingDirectory, work: &Stock) -> DirectoryImage {
         &CopyOptions::default(),
         IMPORTED_ADMIN_ROLE,
         &work.data(),
+        None,
         &mut |_, _| {},
     )
     .unwrap()
@@ -94,6 +95,7 @@ fn a_large_catalog_that_was_rewritten_is_copied_and_sanitized() {
         &CopyOptions::default(),
         IMPORTED_ADMIN_ROLE,
         &work.data(),
+        None,
         &mut |_, _| {},
     )
     .unwrap();

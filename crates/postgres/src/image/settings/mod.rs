@@ -61,7 +61,7 @@ const IN_CONTROL_FILE: &str = "track_commit_timestamp";
 const PREFIXES_OF_COMPUTES: [&str; 2] = ["pg_stat_statements", "silt"];
 
 /// The settings that a server was given.
-#[derive(Default, Hash)]
+#[derive(Clone, Default, Hash)]
 pub struct ServerSettings {
     /// By name, in lower case. The last value that Postgres read.
     values: BTreeMap<String, String>,

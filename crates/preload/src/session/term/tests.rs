@@ -59,9 +59,11 @@ fn a_lock_or_a_sequences_value_needs_a_later_round() {
     let wait = |events, reply, is_open| after(events).before_send(reply, direct(is_open, 0));
     let tag = Outgoing { has_values: false, ..DATA };
     assert_eq!(wait(&[LockCall, TransactionEnd], tag, false), Wait::NewRound);
-    assert_eq!(wait(&[Change], DATA, true), Wait::NewRound);
-    assert_eq!(wait(&[Change], tag, true), Wait::Round(Ticket::default()));
-    assert_eq!(wait(&[Change, LockCall, SavedCommit], DATA, false), Wait::Nothing);
+    assert_eq!(wait(&[Draw], DATA, true), Wait::NewRound);
+    assert_eq!(wait(&[Draw], tag, true), Wait::Round(Ticket::default()));
+    assert_eq!(wait(&[Change, AddedFunction], DATA, true), Wait::NewRound);
+    assert_eq!(wait(&[AddedFunction, Change], DATA, true), Wait::Round(Ticket::default()));
+    assert_eq!(wait(&[Draw, LockCall, SavedCommit], DATA, false), Wait::Nothing);
 
     let next_request = |events| {
         let mut guard = after(events);
@@ -71,7 +73,7 @@ fn a_lock_or_a_sequences_value_needs_a_later_round() {
         guard.before_send(DATA, direct(true, 0))
     };
     assert_eq!(next_request(&[SequenceCall]), Wait::NewRound);
-    assert_eq!(next_request(&[Change]), Wait::Round(Ticket::default()));
+    assert_eq!(next_request(&[Draw]), Wait::Round(Ticket::default()));
     assert_eq!(next_request(&[LockCall, TransactionEnd]), Wait::Round(Ticket::default()));
 }
 
@@ -131,6 +133,8 @@ fn a_forwarder_waits_in_just_the_cases_in_which_the_arrivals_round_would_serve()
         Sleep,
         WorkerSleep,
         Change,
+        Draw,
+        AddedFunction,
         SequenceCall,
         LockCall,
         TransactionEnd,
@@ -140,8 +144,9 @@ fn a_forwarder_waits_in_just_the_cases_in_which_the_arrivals_round_would_serve()
     let tag = Outgoing { has_values: false, ..DATA };
     let replies = [DATA, BARE, tag, Outgoing { begins_another_statement: true, ..DATA }];
     let mut holds = 0;
-    for number in 0..10_usize.pow(4) {
-        let digits = (0..4).map(|place| number / 10_usize.pow(place) % 10);
+    let base = events.len() + 1;
+    for number in 0..base.pow(4) {
+        let digits = (0..4).map(|place| number / base.pow(place) % base);
         let history = Vec::from_iter(digits.filter_map(|it| events.get(it).copied()));
         for (reply, is_open) in replies.into_iter().flat_map(|it| [(it, false), (it, true)]) {
             let expected = match after(&history).before_send(reply, direct(is_open, 0)) {
@@ -191,7 +196,7 @@ fn a_forwarders_round_serves_for_no_work_that_was_done_before_its_bytes_were_rea
     assert_eq!(then(unasked_after(&[Sleep]), more), Wait::NewRound);
     assert_eq!(then(unasked_after(&[]), Arrival { is_at_rest: false, ..more }), Wait::NewRound);
     for (sent, expected) in [(part, Wait::NewRound), (DATA, Wait::Forwarder)] {
-        let mut guard = unasked_after(&[Execution, Change]);
+        let mut guard = unasked_after(&[Execution, Draw]);
         guard.before_send(sent, forwarded(true, 0));
         guard.note_confirmed();
         assert_eq!(then(guard, more), expected);
@@ -204,6 +209,8 @@ fn a_request_whose_bind_is_read_first_gets_a_hold_only_where_one_read_would() {
         Execution,
         Sleep,
         Change,
+        Draw,
+        AddedFunction,
         SequenceCall,
         LockCall,
         TransactionEnd,
@@ -226,8 +233,9 @@ fn a_request_whose_bind_is_read_first_gets_a_hold_only_where_one_read_would() {
         let late = Departure { hold_backed_since: Some(now), ..direct(false, now) };
         assert_eq!(wait(Arrival { now, ..more }, late), Wait::NewRound);
 
-        for number in 0..9_usize.pow(4) {
-            let digits = (0..4).map(|place| number / 9_usize.pow(place) % 9);
+        let base = events.len() + 1;
+        for number in 0..base.pow(4) {
+            let digits = (0..4).map(|place| number / base.pow(place) % base);
             let history = Vec::from_iter(digits.filter_map(|it| events.get(it).copied()));
             for (cut, is_open) in (0..=history.len()).flat_map(|it| [(it, false), (it, true)]) {
                 let ((first, rest), departure) = (history.split_at(cut), forwarded(is_open, 0));
@@ -248,7 +256,7 @@ fn a_statement_that_commits_by_itself_asks_for_no_round() {
     for request in [Request::Write, Request::Prepared] {
         assert!(!guard.receive(arrival(request)) && !guard.wants_round_for(true));
         assert!(guard.wants_round_for(false));
-        [Execution, Change, SavedCommit].into_iter().for_each(|event| guard.note(event, 0));
+        [Execution, Draw, SavedCommit].into_iter().for_each(|event| guard.note(event, 0));
         assert_eq!(guard.before_send(DATA, direct(false, 0)), Wait::Nothing);
     }
     let in_block = |request| Arrival { is_in_transaction: true, ..arrival(request) };

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use silt_api::{Client, FinishImport, ImportTenant, PendingImport, Tenant, Timestamp};
-use silt_base::{Error, ErrorKind, Result};
-use silt_postgres::image::{CopyOptions, DirectoryImage, PreparedCopy, Source};
+use silt_base::{Context, Error, ErrorKind, Result};
+use silt_postgres::image::{CopyOptions, DirectoryImage, PreparedCopy, Source, Stash};
 use tokio::task::spawn_blocking;
 
+use super::stash::ClusterStash;
 use super::upload::upload;
 use super::work_directory::{Checkpoint, WorkDirectory};
-use super::{Import, shard_count};
+use super::{Import, passwords, shard_count};
 use crate::commands::sanitize::superuser_name;
 use crate::interruption::unless_interrupted;
 use crate::progress::Progress;
@@ -28,7 +29,8 @@ pub async fn import(wanted: &Import, client: &Client) -> Result<Tenant> {
     // Opened here, so that it is removed even if the thread that fills it is cut short.
     let parent = wanted.work_dir.clone().unwrap_or_else(std::env::temp_dir);
     let work = WorkDirectory::open(&parent, &wanted.name, &wanted.from)?;
-    let run = Run { wanted, client, work: &work };
+    let run =
+        Run { wanted, client, work: &work, is_upgraded: passwords::is_upgraded(client).await? };
     let outcome = unless_interrupted(async { run.send(run.resume_or_copy().await?).await }).await;
     match &outcome {
         Ok(_) => work.forget()?,
@@ -45,12 +47,20 @@ struct Run<'a> {
     wanted: &'a Import,
     client: &'a Client,
     work: &'a WorkDirectory,
+    is_upgraded: bool,
 }
 
 impl Run<'_> {
     fn source(&self) -> (Source, CopyOptions) {
         let Import { from, database, config_file, .. } = self.wanted;
-        (from.clone(), CopyOptions { database: database.clone(), config_file: config_file.clone() })
+        (
+            from.clone(),
+            CopyOptions {
+                database: database.clone(),
+                config_file: config_file.clone(),
+                keeps_passwords: self.is_upgraded,
+            },
+        )
     }
 
     async fn resume_or_copy(&self) -> Result<Ready> {
@@ -58,7 +68,6 @@ impl Run<'_> {
             match self.resume().await {
                 Err(why) if matches!(why.kind(), ErrorKind::Conflict | ErrorKind::Superseded) => {
                     eprintln!("Starting afresh, since the earlier import cannot resume: {why}");
-                    self.abandon().await?;
                 }
                 outcome => return outcome,
             }
@@ -81,7 +90,11 @@ impl Run<'_> {
     }
 
     async fn copy(&self) -> Result<Ready> {
+        self.abandon().await?;
         self.work.clear()?;
+        let import = self.begin_for_stash().await?;
+        let (client, jobs) = (self.client.retrying_for(PATIENCE), self.wanted.jobs.into());
+        let stash = import.as_ref().map(|import| ClusterStash::new(client, import.id, jobs));
         let ((from, options), tolerance) = (self.source(), self.wanted.tolerance);
         let (work, superuser) = (self.work.path().to_owned(), superuser_name(self.client).await?);
         let make = spawn_blocking(move || {
@@ -94,12 +107,29 @@ impl Run<'_> {
                 }
                 progress.report(done, total);
             };
-            PreparedCopy::make(&from, &options, superuser, &work, &mut report)
+            let stash = stash.as_ref().map(|stash| stash as &dyn Stash);
+            PreparedCopy::make(&from, &options, superuser, &work, stash, &mut report)
         });
         let (copy, image) = make.await.map_err(Error::internal)??;
-        let checkpoint = Checkpoint { copy, import: None, copied_at: Timestamp::now() };
+        let id = import.as_ref().map(|import| import.id);
+        let checkpoint = Checkpoint { copy, import: id, copied_at: Timestamp::now() };
         self.work.store(&checkpoint)?;
-        Ok(Ready { checkpoint, image, import: None })
+        Ok(Ready { checkpoint, image, import })
+    }
+
+    /// The import of a running server begins before its copy does, since its pages are sent as they come.
+    async fn begin_for_stash(&self) -> Result<Option<PendingImport>> {
+        let Import { name, from: Source::Server(_), shards, .. } = self.wanted else {
+            return Ok(None);
+        };
+        // Until then, a request may reach a controller that has no stash.
+        if !self.is_upgraded {
+            eprintln!("Until `silt upgrade finish` has run, --work-dir must hold the whole source");
+            return Ok(None);
+        }
+        let wanted = ImportTenant { name: name.clone(), shards: *shards };
+        let import = self.client.begin_import(&wanted).await?;
+        self.work.note_begun(import.id).map(|()| Some(import))
     }
 
     async fn send(&self, Ready { mut checkpoint, image, import }: Ready) -> Result<Tenant> {
@@ -126,11 +156,16 @@ impl Run<'_> {
             position: image.position(),
             postgres: checkpoint.copy.postgres,
         };
-        client.finish_import(import.id, &finish).await
+        let tenant = client.finish_import(import.id, &finish).await?;
+        // The tenant exists, so there is nothing to resume or to cancel.
+        self.work.forget()?;
+        let sent = passwords::send(&client, name, &checkpoint.copy.passwords).await;
+        sent.context(format_args!("{name} is imported, but its roles need new passwords"))
+            .and(Ok(tenant))
     }
 
     async fn abandon(&self) -> Result<()> {
-        if let Ok(Checkpoint { import: Some(id), .. }) = self.work.load() {
+        if let Some(id) = self.work.import() {
             // If this fails, the pieces go when the import's lease expires.
             self.client.cancel_import(id).await.ok();
         }

@@ -1,9 +1,9 @@
 //! Sends the pieces of an image side by side.
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use silt_api::{Client, ImageFrame, PendingImport};
+use silt_api::{Client, ImageFrame, ImportPart, PendingImport};
 use silt_base::Result;
-use silt_postgres::image::DirectoryImage;
+use silt_postgres::image::{DirectoryImage, ImagePart};
 use tokio::sync::mpsc;
 
 use super::work_directory::WorkDirectory;
@@ -27,8 +27,11 @@ pub async fn upload(
     progress.report(done, total);
 
     let sends = stream::iter(missing).map(|(number, piece)| async move {
-        let body = || frames(piece.another_reader());
-        client.import_piece(import.id, number, body).await.map(|()| piece.bytes())
+        let body = || {
+            let mut reader = piece.another_reader();
+            frames(move || reader.next_part())
+        };
+        client.import_part(import.id, ImportPart::Piece(number), body).await.map(|()| piece.bytes())
     });
     let mut sends = sends.buffer_unordered(jobs);
     while let Some(bytes) = sends.try_next().await? {
@@ -39,10 +42,13 @@ pub async fn upload(
     Ok(())
 }
 
-fn frames(piece: DirectoryImage) -> impl Stream<Item = Result<Vec<u8>>> {
+/// A request's body, of the parts that `next` gives. That may block.
+pub fn frames(
+    next: impl FnMut() -> Result<Option<ImagePart>> + Send + 'static,
+) -> impl Stream<Item = Result<Vec<u8>>> {
     let (sender, mut chunks) = mpsc::channel(CHUNKS_AHEAD);
     tokio::task::spawn_blocking(move || {
-        if let Err(error) = encode(piece, &sender) {
+        if let Err(error) = encode(next, &sender) {
             sender.blocking_send(Err(error)).ok();
         }
     });
@@ -50,11 +56,19 @@ fn frames(piece: DirectoryImage) -> impl Stream<Item = Result<Vec<u8>>> {
 }
 
 /// Stops quietly when the request has ended, since that has its own error.
-fn encode(piece: DirectoryImage, sender: &mpsc::Sender<Result<Vec<u8>>>) -> Result<()> {
+fn encode(
+    mut next: impl FnMut() -> Result<Option<ImagePart>>,
+    sender: &mpsc::Sender<Result<Vec<u8>>>,
+) -> Result<()> {
     let mut chunk = Vec::new();
-    for entry in piece {
-        let (key, value) = entry?;
-        ImageFrame::Entry(key, value).encode(&mut chunk);
+    while let Some(part) = next()? {
+        let frame = match part {
+            ImagePart::Value(key, value) => ImageFrame::Entry(key, value),
+            ImagePart::Stashed(batch, keys) => {
+                ImageFrame::Stashed(batch, *keys.start(), *keys.end())
+            }
+        };
+        frame.encode(&mut chunk);
         if chunk.len() >= CHUNK_BYTES {
             let next = Vec::with_capacity(chunk.capacity());
             if sender.blocking_send(Ok(std::mem::replace(&mut chunk, next))).is_err() {

@@ -15,6 +15,8 @@ use tempfile::NamedTempFile;
 
 const PREFIX: &str = "silt-import.";
 const CHECKPOINT: &str = "checkpoint.json";
+/// Names an import that has begun before there is a checkpoint, so that the next run can cancel it.
+const BEGUN: &str = "begun.json";
 
 /// The two are stored together and a new copy gets a new import, so no import has pieces of two.
 #[derive(Serialize, Deserialize)]
@@ -66,6 +68,16 @@ impl WorkDirectory {
         file.as_file().sync_all()?;
         file.persist(self.path.join(CHECKPOINT)).map_err(Error::internal)?;
         Ok(self.lock.sync_all()?)
+    }
+
+    pub fn note_begun(&self, import: ImageId) -> Result<()> {
+        Ok(fs::write(self.path.join(BEGUN), serde_json::to_vec(&import).map_err(Error::invalid)?)?)
+    }
+
+    /// The import that has pages of this copy, whole or not.
+    pub fn import(&self) -> Option<ImageId> {
+        let begun = || serde_json::from_slice(&fs::read(self.path.join(BEGUN)).ok()?).ok();
+        self.load().ok().and_then(|checkpoint| checkpoint.import).or_else(begun)
     }
 
     /// Puts off the day when it counts as abandoned.

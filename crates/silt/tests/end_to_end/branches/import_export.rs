@@ -262,7 +262,12 @@ async fn an_interrupted_import_leaves_nothing() {
         drop(cut);
     };
     let mut body = Some(body);
-    tokio::join!(api.import_piece(id, 0, || body.take().unwrap()), cut_when_stored).0.unwrap_err();
+    tokio::join!(
+        api.import_part(id, silt_api::ImportPart::Piece(0), || body.take().unwrap()),
+        cut_when_stored
+    )
+    .0
+    .unwrap_err();
     until("its layers are deleted", async || images(&cluster) == images_before).await;
 
     // A command that is told to stop while the source keeps it waiting.

@@ -6,5 +6,6 @@ mod import_answers;
 mod import_export;
 mod import_omissions;
 pub mod import_sources;
-mod resumed_imports;
+pub mod resumed_imports;
+mod streamed_imports;
 pub mod transfer_faults;

@@ -19,22 +19,22 @@ const ACCOUNTS: &str = "CREATE TABLE accounts (id int PRIMARY KEY, balance int, 
     CREATE TABLE transfers (id serial)";
 const TRANSFER: &str = "INSERT INTO transfers DEFAULT VALUES;
     UPDATE accounts SET balance = balance + 1 WHERE id = (SELECT 1 + (random() * 3999)::int)";
-const TOTAL: &str = "SELECT sum(balance) FROM accounts";
+pub const TOTAL: &str = "SELECT sum(balance) FROM accounts";
 
-struct Import<'a> {
+pub struct Import<'a> {
     cluster: &'a Cluster,
     line: String,
-    work: Stock,
+    pub work: Stock,
 }
 
 impl<'a> Import<'a> {
-    fn new(cluster: &'a Cluster, from: impl std::fmt::Display) -> Self {
+    pub fn new(cluster: &'a Cluster, from: impl std::fmt::Display) -> Self {
         let work = Stock::new().unwrap();
         let line = format!("tenant import shop --from {from} --work-dir {}", work.data().display());
         Self { cluster, line, work }
     }
 
-    fn through(&self, url: String) -> Command {
+    pub fn through(&self, url: String) -> Command {
         let mut command = self.cluster.command(&self.line);
         command.env("SILT_URL", url).env("SILT_TOKEN", self.cluster.secret("operator.token"));
         command
@@ -64,7 +64,7 @@ impl<'a> Import<'a> {
     }
 }
 
-fn url_of(source: &Stock) -> String {
+pub fn url_of(source: &Stock) -> String {
     format!("postgresql:///postgres?user=postgres&host={}", source.root().display())
 }
 

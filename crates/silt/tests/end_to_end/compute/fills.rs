@@ -173,6 +173,45 @@ async fn a_large_index_in_use_is_filled_and_outlasts_pages_that_are_read_once() 
     assert!(misses + refilled < LEAVES / 2, "{misses} missed, and {refilled} filled again");
 }
 
+/// The table is too large to be filled as a small one, and no two forks look up the same page.
+#[tokio::test]
+async fn a_table_in_which_forks_read_scattered_pages_is_filled_whole_and_again_where_it_changes() {
+    const PAGES: i64 = 1500;
+    const CHANGED: i64 = PAGES / 3;
+    let cluster = Cluster::builder().setting("SILT_PAGE_CACHE", "64MiB").start().await;
+    create_tenant(&cluster, "shop", PAGES).await;
+    let fork = async |name: &str| {
+        cluster.silt(&format!("branch create shop/{name} --from main")).await;
+        cluster.connect(&format!("shop/{name}")).await
+    };
+    let filled = async || host_counter(&cluster, "pages_filled_scattered").await;
+    let scan = async |session: &Session| {
+        session.execute("SET max_parallel_workers_per_gather = 0").await;
+        let before = host_counter(&cluster, "pages_fetched").await;
+        let sum = session.number("SELECT sum(n) FROM t").await;
+        (sum, host_counter(&cluster, "pages_fetched").await - before)
+    };
+    for first in 0..3 {
+        let look_up = format!(
+            "SELECT sum((SELECT n FROM t WHERE ctid = format('(%s,1)', block)::tid))
+            FROM generate_series({first}, {PAGES} - 1, 74) block"
+        );
+        assert_eq!(fork(&format!("run{first}")).await.number(&look_up).await, 21);
+    }
+    let early = fork("early").await;
+    until("the table is filled", async || filled().await >= PAGES * 9 / 10).await;
+    let (sum, misses) = scan(&early).await;
+    assert!(sum == PAGES && misses < PAGES / 3, "{sum}, {misses}");
+
+    cluster.connect("shop/main").await.execute("UPDATE t SET n = 2 WHERE id % 3 = 0").await;
+    let before = filled().await;
+    let late = fork("late").await;
+    until("its changes are filled", async || filled().await >= before + CHANGED * 9 / 10).await;
+    let (sum, misses) = scan(&late).await;
+    assert!(sum == PAGES + CHANGED && misses < CHANGED * 2 / 3, "{sum}, {misses}");
+    assert_eq!(scan(&cluster.connect("shop/run0").await).await.0, PAGES);
+}
+
 /// Opening a named pipe waits for its other end, as a request to a slow store would.
 #[tokio::test]
 async fn a_profile_that_is_slow_to_load_holds_up_no_run_and_is_still_waited_for() {

@@ -146,10 +146,16 @@ async fn not_even_the_superuser_can_change_what_promises_rest_on() {
     let owner = cluster.create_tenant("shop").await;
     let admin = cluster.connect("shop/main --admin").await;
     let pinned = [("fsync", "off"), ("wal_recycle", "on"), ("restart_after_crash", "on")];
+    let mut lines = String::new();
     for (name, value) in pinned.into_iter().chain([("wal_level", "minimal"), ("work_mem", "9MB")]) {
         owner.try_rows(&format!("alter system set {name} = '{value}'")).await.unwrap_err();
-        admin.execute(&format!("alter system set {name} = '{value}'")).await;
+        let refusal = admin.try_rows(&format!("alter system set {name} = '{value}'")).await;
+        assert!(refusal.unwrap_err().contains("silt tenant update --setting"));
+        lines += &format!("{name} = {value}\n");
     }
+    // It can still write the file that the statement would have written.
+    admin.execute(&format!("select lo_from_bytea(7, '{lines}')")).await;
+    admin.execute("select lo_export(7, 'postgresql.auto.conf')").await;
     admin.execute("select pg_reload_conf()").await;
     until("Postgres has reloaded", async || admin.value("show work_mem").await == "9MB").await;
     for (name, refused) in pinned {

@@ -14,6 +14,16 @@ async fn lines_of_postgresql_conf_apply_and_add_to_the_preloaded_libraries() {
 }
 
 #[tokio::test]
+async fn no_login_is_subject_to_the_servers_transaction_timeout() {
+    let cluster =
+        Cluster::builder().setting("SILT_POSTGRES_SETTINGS", "transaction_timeout=1").start().await;
+    cluster.silt("tenant create shop --postgres 17").await;
+    let session = cluster.connect("shop/main").await;
+    let ending = session.try_rows("select pg_sleep(60)").await.unwrap_err();
+    assert!(ending.contains("transaction timeout"), "{ending}");
+}
+
+#[tokio::test]
 async fn a_host_offers_only_the_versions_that_start_with_its_settings() {
     let cluster = Cluster::builder()
         .setting("SILT_POSTGRES_SETTINGS", "transaction_timeout=1h")

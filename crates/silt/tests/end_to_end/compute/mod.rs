@@ -2,6 +2,7 @@
 
 mod abuse;
 mod admission;
+mod branch_options;
 mod clean_stops;
 mod copies;
 mod extensions;
@@ -22,7 +23,7 @@ mod machines;
 mod mailboxes;
 mod outages;
 mod pacing;
-mod page_cache;
+pub mod page_cache;
 mod patches;
 mod pipelines;
 mod port_rounds;

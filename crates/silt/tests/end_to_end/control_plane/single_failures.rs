@@ -120,6 +120,72 @@ async fn a_primary_s_session_without_tls_ends_when_its_host_freezes() {
 }
 
 #[tokio::test]
+async fn a_silent_host_s_sessions_end_once_they_are_replaced_and_not_before() {
+    let builder = Cluster::builder().embedded().setting("SILT_QUORUM_PATIENCE", "9m");
+    let cluster = builder.start().await;
+    let (session, url) = (cluster.create_tenant("shop").await, cluster.url("shop/main").await);
+    session.execute("create table t (); begin; insert into t default values").await;
+    cluster.pause_node("compute-1");
+    // No other host could take over, so a login that fails ends nothing either.
+    let mut login = std::pin::pin!(Session::try_connect(&url));
+    let pause = Duration::from_secs(5);
+    let _ = tokio::join!(timeout(pause, &mut login), tokio::time::sleep(pause));
+    cluster.resume_node("compute-1");
+    assert_eq!(
+        cluster.api().await.compute("shop", "main").await.unwrap().host.as_str(),
+        "compute-1"
+    );
+    session.execute("commit").await;
+
+    cluster.silt("up --detach --compute-hosts 2").await;
+    cluster.pause_node("compute-1");
+    assert_eq!(Session::connect(&url).await.number("select count(*) from t").await, 1);
+    timeout(PATIENCE, session.try_rows("select")).await.expect("it hung").unwrap_err();
+    assert!(cluster.log_of("gateway-1").contains("has been replaced"));
+    cluster.resume_node("compute-1");
+}
+
+#[tokio::test]
+async fn a_reopened_branch_avoids_a_host_that_has_just_frozen() {
+    let cluster = patient_cluster("--compute-hosts 2").with_endless_calls().start().await;
+    cluster.silt("tenant create shop").await;
+    cluster.silt("branch create shop/fork").await;
+    let (api, url) = (cluster.api().await, cluster.url("shop/fork").await);
+    Session::connect(&url).await.execute("create table t as select 7").await;
+    let usual = api.compute("shop", "fork").await.unwrap().host;
+    cluster.silt("compute stop shop/fork").await;
+    cluster.pause_node(usual.as_str());
+    let session = timeout(PATIENCE, Session::connect(&url)).await.expect("it waits for that host");
+    assert_eq!(session.number("table t").await, 7);
+    cluster.resume_node(usual.as_str());
+}
+
+#[tokio::test]
+async fn logins_that_race_while_a_host_stalls_share_one_compute() {
+    let cluster = patient_cluster("--compute-hosts 2").start().await;
+    cluster.create_tenant("shop").await.execute("create unlogged table t as select 7 as n").await;
+    cluster.silt("branch create shop/fork").await;
+    let (api, url) = (cluster.api().await, cluster.url("shop/fork").await);
+    Session::connect(&url).await.execute("update t set n = 8").await;
+    let usual = api.compute("shop", "fork").await.unwrap().host;
+    cluster.silt("compute stop shop/fork").await;
+
+    cluster.pause_node(usual.as_str());
+    let after = |millis| tokio::time::sleep(Duration::from_millis(millis));
+    let login = async |delay| {
+        after(delay).await;
+        Session::connect(&url).await
+    };
+    let (first, second, third, ()) = tokio::join!(login(0), login(100), login(200), async {
+        after(1000).await;
+        cluster.resume_node(usual.as_str());
+    });
+    for session in [first, second, third] {
+        assert_eq!(session.number("update t set n = n returning n").await, 8);
+    }
+}
+
+#[tokio::test]
 async fn a_failed_run_does_not_log_in_to_a_frozen_host() {
     let cluster = patient_cluster("").start().await;
     cluster.silt("tenant create shop").await;

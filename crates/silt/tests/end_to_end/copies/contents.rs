@@ -106,17 +106,24 @@ async fn a_branch_moves_to_a_newer_version_over_tls_with_its_locale() {
     cluster.silt("compute stop old/main").await;
 
     let old = cluster.url("old/main").await;
-    let import = format!("tenant import new --postgres 18 --from {old}&sslmode=verify-full");
-    let refusal = cluster.try_silt(&format!("{import}&sslrootcert=system")).await.failure();
-    assert!(refusal.contains("invalid peer certificate"), "{refusal}");
+    let import = |url| format!("tenant import new --postgres 18 --from {url}&sslmode=verify-full");
     let home = cluster.dir().join("home");
     std::fs::create_dir_all(home.join(".postgresql")).unwrap();
     std::fs::write(home.join(".postgresql/root.crt"), "").unwrap();
-    let draft =
-        run(cluster.command(&format!("masking draft --from {old}")).env("HOME", home)).await;
-    assert!(draft.failure().contains("invalid peer certificate"));
+    // Among several servers `psql` chooses, so then the refusal is its own.
+    let one = [&old[..old.find(',').unwrap()], &old[old.rfind('/').unwrap()..]].concat();
+    for (url, [by_system, by_file]) in [
+        (&one, ["invalid peer certificate"; 2]),
+        (&old, ["certificate verify failed", "root certificate"]),
+    ] {
+        let refusal = cluster.try_silt(&(import(url) + "&sslrootcert=system")).await.failure();
+        assert!(refusal.contains(by_system), "{refusal}");
+        let mut draft = cluster.command(&format!("masking draft --from {url}"));
+        let refusal = run(draft.env("HOME", &home)).await.failure();
+        assert!(refusal.contains(by_file), "{refusal}");
+    }
     let authority = cluster.dir().join("secrets/authority.pem");
-    cluster.silt(&format!("{import}&sslrootcert={}", authority.display())).await;
+    cluster.silt(&format!("{}&sslrootcert={}", import(&old), authority.display())).await;
     let facts = "select current_setting('server_version_num')::int / 10000, min(name) from names";
     assert_eq!(ask("new/main", facts).await, "18|adam");
 

@@ -32,7 +32,7 @@ const COSTS: &[Row] = &[
 
     ("a fork of a branch that sleeps",      [     2,      4,      0,   0,   0,      0]),
 
-    ("a first connection",                  [     6,      7,      0,   6,  11,     56]),
+    ("a first connection",                  [     6,      7,      0,   6,  10,     56]),
 
     ("a select",                            [     1,      0,      0,   0,   0,      0]),
 
@@ -48,7 +48,7 @@ const COSTS: &[Row] = &[
 
     ("a run's question for the authority",  [     0,      1,      0,   0,   0,      0]),
 
-    ("a started fork, to its first answer", [     7,      2,      0,   4,  11,     60]),
+    ("a started fork, to its first answer", [     7,      2,      0,   4,  10,     60]),
 ];
 
 const SCHEMA: &str = "

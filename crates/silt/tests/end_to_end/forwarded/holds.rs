@@ -20,8 +20,9 @@ const CASES: &[(&str, usize)] = &[
     // The reply has no data.
     ("begin", 0),
     (INSERT, 1),
+    ("insert into rows values (3) returning n", 1),
     // These need a round that is asked after their work.
-    ("insert into rows values (3) returning n", 0),
+    ("insert into keyed default values returning id", 0),
     ("table rows; table rows", 0),
     ("select pg_sleep(0.001)", 0),
     (READ, 1),
@@ -38,7 +39,9 @@ const CASES: &[(&str, usize)] = &[
 #[tokio::test]
 async fn a_hold_stands_in_for_the_round_of_a_requests_arrival_and_for_no_other() {
     let cluster = Cluster::builder().embedded().also_planting("rounds-never-age").start().await;
-    cluster.create_tenant("shop").await.execute("create table rows as select 1 as n").await;
+    let tables = "create table rows as select 1 as n;
+        create table keyed (id int generated always as identity)";
+    cluster.create_tenant("shop").await.execute(tables).await;
     let url = cluster.url("shop/main").await;
     let (mut session, admission) = ByHand::connect(&url).await;
     for (sql, holds) in CASES {

@@ -147,6 +147,12 @@ async fn a_ticket_is_of_no_use_once_an_earlier_copy_has_run_without_the_catalog(
     let cluster = Cluster::start_embedded().await;
     let disk = cluster.dir_of("acceptor-1");
     let [earlier, stopped] = ["earlier", "stopped"].map(|name| disk.with_extension(name));
+    // With no controller, it can ask only the peers that it has learnt of.
+    until("it knows its peers", async || {
+        let known = std::fs::read_to_string(disk.join("nodes.toml")).unwrap_or_default();
+        known.contains("acceptor-2") && known.contains("acceptor-3")
+    })
+    .await;
     cluster.shut_down("acceptor-1").await;
     // As from just before the stop. Peers would expose a copy from before the last start.
     run(Command::new("cp").arg("-a").args([&disk, &earlier])).await.success();

@@ -9,5 +9,6 @@ mod limits;
 mod mounts;
 mod neighbours;
 mod residency;
+mod splits;
 pub mod support;
 mod upgrades;

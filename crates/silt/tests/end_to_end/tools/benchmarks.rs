@@ -13,6 +13,7 @@ async fn benchmarks_find_every_answer_right_and_leave_no_tenant_behind() {
         assert!(runs[figure].is_number(), "{figure} is not in {runs}");
     }
 
+    bench("replica --size 5MB --rate 2000 --length 3s --clients 2").await;
     let hot = bench("hot-page --updates 2000 --depths 5 --reads 200").await;
     assert!(hot["records_replayed_max_through_5"].as_f64().unwrap() <= 128.0, "{hot}");
 
@@ -21,7 +22,8 @@ async fn benchmarks_find_every_answer_right_and_leave_no_tenant_behind() {
 
     bench("large --size 1MiB --selects 100 --forks 1").await;
     let sparse = "large --sparse --size 16MiB --shards 2 --selects 10 --forks 1";
-    let sparse = bench(&format!("{sparse} --writers 4 --turn 1s --restarts 1")).await;
+    let sparse = bench(&format!("{sparse} --writers 4 --turn 1s --restarts 1 --split-to 4")).await;
+    assert_eq!(sparse["shards_after_splits"].as_f64(), Some(4.0), "{sparse}");
     assert!(sparse["sparse_backlog_records"].as_f64().unwrap() > 0.0, "{sparse}");
     assert!(sparse["database_bytes"].as_f64().unwrap() > f64::from(20 << 20), "{sparse}");
     assert!(cluster.api().await.all_tenants("").await.unwrap().is_empty());
@@ -97,4 +99,15 @@ async fn bulk() {
 #[tokio::test(flavor = "multi_thread")]
 async fn ingest() {
     reports("ingest --bytes 5MiB --scale 1 --rounds 1", &["over_crash_recovery"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn primaries() {
+    let arguments = "primaries --tenants 2 --largest 500 --records 1000 --runs 2 --quiet 1s";
+    let goals = [
+        "direct_longest_transaction_over_standbys",
+        "forwarded_longest_transaction_over_standbys",
+        "forwarded_commit_p99_with_runs_over_without",
+    ];
+    reports(arguments, &goals).await;
 }

@@ -6,8 +6,9 @@ use silt_testkit::{Cluster, run};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_run_says_where_it_waited_only_if_asked() {
-    // With a disk cache the tenant could be downloaded before the run has waited for any of it.
-    let cluster = Cluster::builder().distributed().setting("SILT_DISK_CACHE", "0").start().await;
+    // With either cache the tenant could be downloaded before the run has waited for any of it.
+    let builder = Cluster::builder().distributed().setting("SILT_DISK_CACHE", "0");
+    let cluster = builder.setting("SILT_PAGE_CACHE", "0").start().await;
     let main = cluster.create_tenant("shop").await;
     main.execute("create table items as select generate_series(1, 5000) id").await;
     drop(main);

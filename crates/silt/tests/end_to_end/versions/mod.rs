@@ -2,6 +2,7 @@
 
 mod choice;
 mod differences;
+mod major_upgrade;
 mod owners;
 mod transfers;
 

@@ -215,7 +215,13 @@ async fn so_does_one_that_takes_an_advisory_lock_or_draws_on_a_sequence() {
     let settings = format!(
         "create or replace function late() returns setof int language plpgsql
             as $$ begin {SPIN} return next 1; end $$;
-        create temporary table own (id int generated always as identity, n int); commit; begin"
+        create temporary table own (id int generated always as identity, n int);
+        create temporary table serials (id serial, n int);
+        create temporary view shown as table own;
+        insert into own (n) values (0);
+        set plan_cache_mode = force_generic_plan;
+        prepare cached as insert into own (n) select late() returning id;
+        commit; begin"
     );
     assert_running_requests_refused(
         &settings,
@@ -224,6 +230,10 @@ async fn so_does_one_that_takes_an_advisory_lock_or_draws_on_a_sequence() {
             "select nextval('own_id_seq') from late()",
             "insert into own (n) select late() returning id",
             "with new as (insert into own (n) select late() returning id) table new",
+            "insert into serials (n) select late() returning id",
+            "insert into shown (n) values ((select late())), (2) returning id",
+            "update own set id = default from late() returning id",
+            "execute cached",
         ],
     )
     .await;
