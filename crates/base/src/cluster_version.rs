@@ -37,12 +37,12 @@ impl ClusterVersion {
     /// A layer's directory is stored in pages, which are searched without decoding.
     pub const LARGE_TENANTS: Self = Self(8);
 
-    /// Shards split, and a primary has its own logins, settings, replicas and slots.
-    pub const PRIMARIES: Self = Self(9);
+    /// Long lists of layers and of dates are stored in parts, and more of what is read back is checked.
+    pub const CHECKED_STATE: Self = Self(9);
 
     /// The versions at which this program can be a node. The first is that of the release before.
     /// A cluster at an earlier one is raised to that when it starts with no older program in it.
-    pub const SUPPORTED: RangeInclusive<Self> = Self::RECORDED_ENDINGS..=Self::PRIMARIES;
+    pub const SUPPORTED: RangeInclusive<Self> = Self::RECORDED_ENDINGS..=Self::CHECKED_STATE;
 
     /// Fails with `Conflict` unless a program that supports `range` can join a cluster at `self`.
     pub fn check_within(self, range: &RangeInclusive<Self>) -> Result<()> {

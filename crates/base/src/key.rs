@@ -61,12 +61,6 @@ pub struct Shard {
 impl Shard {
     /// The only shard of a tenant that is not striped.
     pub const WHOLE: Self = Self { number: 0, count: 1 };
-    /// The most shards that a tenant can begin with.
-    pub const COUNT_MAX: u8 = 64;
-    /// The most that splits can give it. Each shard reads all of the tenant's WAL.
-    pub const SPLIT_COUNT_MAX: u8 = 16;
-    /// By default, the count doubles until each shard stores at most this much.
-    pub const BYTES_MAX: u64 = 256_000_000_000;
     /// Neighbouring blocks stay together, so that reading ahead asks one server.
     pub const STRIPE_BLOCKS: u32 = 2048;
     /// Fibonacci hashing, so that objects begin on different shards. Stored layers depend on it.
@@ -83,52 +77,12 @@ impl Shard {
         Self { number: ((first + stripe) % u64::from(count)) as u8, count }
     }
 
-    /// The shard with all the keys that are not striped.
-    pub fn first_of(count: u8) -> Self {
-        Self { number: 0, count }
-    }
-
     pub fn all(count: u8) -> impl Iterator<Item = Self> {
         (0..count).map(move |number| Self { number, count })
     }
 
     pub fn holds(self, key: Key) -> bool {
         Self::of(key, self.count) == self
-    }
-
-    /// Whether a split can lead from `from` shards to `to`. It doubles the count once or more.
-    pub fn can_split(from: u8, to: u8) -> bool {
-        from < to
-            && to <= Self::SPLIT_COUNT_MAX
-            && to.is_multiple_of(from)
-            && (to / from).is_power_of_two()
-    }
-
-    /// Doubles `count` while a shard's part of `bytes` is above `bytes_max`, as long as each shard
-    /// can have a page server of its own.
-    pub fn count_for(mut count: u8, bytes: u64, bytes_max: u64, servers: usize) -> u8 {
-        let most = servers.min(Self::SPLIT_COUNT_MAX.into());
-        while bytes.div_ceil(count.into()) > bytes_max && 2 * usize::from(count) <= most {
-            count *= 2;
-        }
-        count
-    }
-
-    /// Every shard that a tenant which now has `count` may have had before.
-    pub fn all_before(count: u8) -> impl Iterator<Item = Self> {
-        Self::first_of(count).predecessors().flat_map(|earlier| Self::all(earlier.count))
-    }
-
-    /// The shards that this one may have been split from, the nearest first.
-    pub fn predecessors(self) -> impl Iterator<Item = Self> {
-        let counts = (1..self.count).rev().filter(move |count| Self::can_split(*count, self.count));
-        counts.map(move |count| Self { number: self.number % count, count })
-    }
-
-    /// Whether the two have keys in common. One's count must be a multiple of the other's.
-    pub fn overlaps(self, other: Self) -> bool {
-        let fewer = self.count.min(other.count);
-        self.number % fewer == other.number % fewer
     }
 }
 
@@ -149,29 +103,6 @@ mod tests {
             assert_eq!(Shard::of(key, 8).number % 4, Shard::of(key, 4).number);
             assert_eq!(Shard::of(Key { space: 9, ..key }, 8), Shard::of(key, 8));
             assert_eq!(Shard::of(Key { kind: 1, ..key }, 8).number, 0);
-            let (shard, earlier) = (Shard::of(key, 12), [6, 3].map(|count| Shard::of(key, count)));
-            assert!(shard.predecessors().eq(earlier));
-            assert!(Shard::all(3).all(|other| other.overlaps(shard) == (other == earlier[1])));
         }
-    }
-
-    #[test]
-    fn a_split_doubles_the_count_up_to_sixteen() {
-        let allowed = |from| (0..=u8::MAX).filter(move |to| Shard::can_split(from, *to));
-        assert!(allowed(1).eq([2, 4, 8, 16]));
-        assert!(allowed(3).eq([6, 12]));
-        assert_eq!([0, 9, 16, 64].map(|from| allowed(from).count()), [0; 4]);
-    }
-
-    #[test]
-    fn the_count_doubles_with_the_size_up_to_sixteen_and_the_number_of_page_servers() {
-        let gigabytes = [0, 256, 257, 1000, 2000, 4000, 90_000].map(|it: u64| it * 1_000_000_000);
-        let counts = |from, servers| {
-            gigabytes.map(|bytes| Shard::count_for(from, bytes, Shard::BYTES_MAX, servers))
-        };
-        assert_eq!(counts(1, 100), [1, 1, 2, 4, 8, 16, 16]);
-        assert_eq!(counts(1, 7), [1, 1, 2, 4, 4, 4, 4]);
-        assert_eq!(counts(3, 100), [3, 3, 3, 6, 12, 12, 12]);
-        assert_eq!([counts(1, 1), counts(1, 0)], [[1; 7]; 2]);
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ImageId, Lsn, Membership, PostgresVersion, Shard, TenantId, TimelineId};
+use crate::{ImageId, Lsn, Membership, PostgresVersion, TenantId, TimelineId};
 
 /// What storage needs to know of one timeline.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +20,6 @@ pub struct TimelineSpec {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
     pub tenant: TenantId,
-    /// The count that the tenant began with. Routes tell how many shards it has after a split.
     pub shard_count: u8,
     pub timeline: TimelineSpec,
     /// The parent first. Starts never increase along the list.
@@ -67,14 +66,4 @@ impl Retention {
     pub fn keeps(&self, position: Lsn) -> bool {
         position >= self.horizon || self.points.binary_search(&position).is_ok()
     }
-}
-
-/// What a confirmed manifest of one shard of a timeline still needs from before a split.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Inherited {
-    pub shard: Shard,
-    /// How far that manifest goes.
-    pub uploaded: Lsn,
-    /// The ids of the layers that it lists in earlier shards' folders.
-    pub layers: Vec<u128>,
 }

@@ -6,7 +6,6 @@
 //! - [`term_port`] carries the datagrams that confirm a compute's term.
 //! - [`health`] finds out whether this node can do its work.
 //! - [`http`] serves users and monitoring systems.
-//! - [`Meter`] counts what tenants use.
 //! - [`Node`] ties them together for one process: its port, its peers and its heartbeat.
 
 mod cluster_id;
@@ -15,7 +14,6 @@ mod directory;
 pub mod drain;
 pub mod health;
 pub mod http;
-mod meter;
 pub mod mode;
 mod node;
 mod processors;
@@ -27,7 +25,6 @@ pub mod transport;
 
 pub use controllers::Controllers;
 pub use directory::{Directory, NodeEntry, Role};
-pub use meter::Meter;
 pub use mode::ComputeMode;
 pub use node::{Node, NodeOptions, accept_patiently, listen};
 pub use security::{Principal, Secrets, Token};

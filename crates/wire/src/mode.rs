@@ -1,4 +1,4 @@
-//! Whether a compute writes its timeline, reads it at an LSN, or follows it.
+//! Whether a compute writes its timeline, or reads it at an LSN.
 
 use serde::{Deserialize, Serialize};
 use silt_base::Lsn;
@@ -14,8 +14,6 @@ pub enum ComputeMode {
     Writer,
     /// Reads at this one LSN, which is a record's end.
     ReadAt(Lsn),
-    /// Replays the saved WAL, from the head on. Only from [`silt_base::ClusterVersion::PRIMARIES`] on.
-    Replica,
 }
 
 impl ComputeMode {
@@ -24,10 +22,10 @@ impl ComputeMode {
         lsn.map_or(Self::Writer, Self::ReadAt)
     }
 
-    /// The one LSN that it shows, if it never moves on.
+    /// The reverse of [`Self::at`].
     pub fn read_only_at(self) -> Option<Lsn> {
         match self {
-            Self::Writer | Self::Replica => None,
+            Self::Writer => None,
             Self::ReadAt(lsn) => Some(lsn),
         }
     }
@@ -37,27 +35,15 @@ impl ComputeMode {
 pub mod as_optional_lsn {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use silt_base::Lsn;
-
     use super::ComputeMode;
-
-    /// Stands for a replica. An older controller takes it for a position that no URL has, where it would
-    /// skip a new field and take the login for a writer's.
-    const REPLICA: Lsn = Lsn::MAX;
 
     /// Writes nothing for a writer, and the LSN for a reader.
     pub fn serialize<S: Serializer>(mode: &ComputeMode, serializer: S) -> Result<S::Ok, S::Error> {
-        match mode {
-            ComputeMode::Replica => Some(REPLICA).serialize(serializer),
-            mode => mode.read_only_at().serialize(serializer),
-        }
+        mode.read_only_at().serialize(serializer)
     }
 
     /// Reads what [`serialize`] has written.
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<ComputeMode, D::Error> {
-        Option::deserialize(from).map(|lsn| match lsn {
-            Some(REPLICA) => ComputeMode::Replica,
-            lsn => ComputeMode::at(lsn),
-        })
+        Option::deserialize(from).map(ComputeMode::at)
     }
 }

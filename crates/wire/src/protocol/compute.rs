@@ -10,12 +10,10 @@ use serde::{Deserialize, Serialize};
 use silt_base::timing::Timing;
 use silt_base::waits::{self, On};
 use silt_base::{
-    BootId, BranchOptions, ComputeId, Error, Lineage, Lsn, NodeName, PostgresVersion, Result,
-    TenantId, TenantSettings, Term, TimelineId, planted,
+    BootId, ComputeId, Error, Lineage, Lsn, NodeName, Result, TenantId, Term, TimelineId, planted,
 };
 
 use super::pages::Routes;
-use super::reports::{Definition, SchemaObject, WriterTally};
 use crate::term_port::Pass;
 use crate::transport::handover::Ticket;
 use crate::transport::{Outgoing, Tagged, Version, is_local, read_message, write_message};
@@ -28,9 +26,6 @@ pub const PRIMARIES_BUSY_PERCENT: &str = "primaries_busy_percent";
 /// So a deposed compute may answer for this long: a statement that is running, or a client that poses
 /// as a forwarder and does not ask the acceptors.
 pub const ROUND_AGE_MAX: Duration = Duration::from_millis(100);
-
-/// How long a host lets the Postgres of a `try_start` take.
-pub const TRIAL_PATIENCE: Duration = Duration::from_secs(20);
 
 /// All that a host needs to run a compute without asking a controller again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,12 +41,6 @@ pub struct ComputeSpec {
     pub is_fork: bool,
     /// A protected fork gives way after the others.
     pub is_protected: bool,
-    /// Its branch's own.
-    #[serde(default)]
-    pub options: BranchOptions,
-    /// Its tenant's.
-    #[serde(default)]
-    pub settings: TenantSettings,
     /// Always false. Hosts of Silt 0.3 require the field.
     pub is_disposable: bool,
     /// `app` is to be a superuser, and the branch's ordinary password opens other superusers too.
@@ -65,9 +54,6 @@ pub struct ComputeSpec {
     /// Every node can read the record of a first change to an unlogged relation, and always will.
     #[serde(default)]
     pub logs_unlogged_changes: bool,
-    /// It is a fork's writer, and is to count what its transactions do.
-    #[serde(default)]
-    pub keeps_tally: bool,
     /// Always zero. Hosts of Silt 0.3 require the field.
     pub released_claim: Term,
     /// Another host can be asked. One that is short of memory then answers `Conflict` soon, and
@@ -90,24 +76,6 @@ pub struct ComputeSpec {
     pub near_servers: Vec<NodeName>,
     /// The compute's own credentials, for acceptors and page servers.
     pub token: Token,
-    /// Set if, and only if, it is a replica.
-    pub replica_start: Option<ReplicaStart>,
-}
-
-/// Where a replica begins. That LSN is saved, and is a record's end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ReplicaStart {
-    /// The writer has logged its running transactions and their locks after this LSN.
-    Following(Lsn),
-    /// No writer could do that, so the replica shows only this LSN, and ends once the head is further.
-    Fixed(Lsn),
-}
-
-impl ReplicaStart {
-    pub fn lsn(self) -> Lsn {
-        let (Self::Following(lsn) | Self::Fixed(lsn)) = self;
-        lsn
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,8 +101,6 @@ pub struct ComputeInfo {
     pub has_unlogged_data: bool,
     /// How long its clean stop has made no progress. A host that never says gives up by itself.
     pub stop_stalled_for: Option<Duration>,
-    /// For a replica, where the WAL begins that its host has yet to read from the acceptors.
-    pub needs_wal_from: Option<Lsn>,
 }
 
 /// What a clean stop fails with if it has become a crash that empties unlogged tables.
@@ -201,9 +167,6 @@ pub struct Admission {
     pub name: SessionName,
     /// Without it, the backend sends no `Hold` until `confirm_session` tells it to.
     pub pass: Option<Pass>,
-    /// The backend runs nothing after a plain `BEGIN` that fails, so its client need not wait for one.
-    #[serde(default)]
-    pub may_answer_begin: bool,
 }
 
 crate::service! {
@@ -229,10 +192,6 @@ crate::service! {
     /// Returns once every commit that has returned is saved, those that did not wait for that too.
     fn save_commits(id: ComputeId) -> ();
 
-    /// Has a writer log its running transactions and their locks. Returns once that is saved, with an
-    /// LSN before it from which a replica can follow.
-    fn prepare_replica(id: ComputeId) -> Lsn;
-
     /// Deletes what the host keeps between computes for a timeline that will never run again.
     /// Its cached pages stay if it `is_read` through descendants.
     fn forget(timeline: TimelineId, is_read: bool) -> ();
@@ -240,43 +199,17 @@ crate::service! {
     /// Deletes the tenant's cached pages.
     fn evict(tenant: TenantId) -> ();
 
-    /// Has a controller save the usage that this host has counted.
-    fn flush_usage() -> ();
-
     /// Kills every writer of the timeline, whether or not the catalog still knows it.
     fn kill_writers(timeline: TimelineId) -> ();
 
     /// Changes what the compute's [`ComputeSpec`] said. It waits for a start that is under way.
     fn protect(id: ComputeId, is_protected: bool) -> ();
 
-    /// Like `protect`, for the options and settings. Returns whether the compute is stopping, as it
-    /// does if an option that is fixed at its start has changed. A setting of that kind waits.
-    fn configure(id: ComputeId, options: BranchOptions, settings: TenantSettings) -> bool;
-
-    /// Starts a Postgres without a branch, and ends it. Fails with `Invalid` if it does not start,
-    /// or if a tenant may not have one of the settings.
-    fn try_start(version: PostgresVersion, options: BranchOptions, settings: TenantSettings) -> ();
-
     /// The logs of the timeline's writers that run here, or have ended and are still being saved.
     fn server_logs(timeline: TimelineId) -> Vec<ServerLog>;
 
-    /// The tallies of the timeline's writers that run here, or have ended and are still being saved.
-    /// That of a running one has every commit that has returned.
-    fn tallies(timeline: TimelineId) -> Vec<WriterTally>;
-
-    /// The objects of the database with this OID, or for zero those that all databases share. Each has
-    /// a number that changes with it. `None` if the database takes no connections.
-    fn list_schema(id: ComputeId, database: u32) -> Option<Vec<(SchemaObject, i64)>>;
-
-    /// Leaves out the objects that do not exist, and those that others imply.
-    fn define_schema(id: ComputeId, database: u32, objects: Vec<SchemaObject>) -> Vec<Definition>;
-
     /// Renews all statistics of a writer's branch. If it `rewrites` the tables, dead rows go too.
     fn remove_remnants(id: ComputeId, rewrites: bool) -> ();
-
-    /// Deletes the statistics of these tables, by the OIDs of database and table, or else of all.
-    /// New ones may come only after the answer.
-    fn drop_statistics(id: ComputeId, tables: Option<Vec<(u32, u32)>>) -> ();
 
     /// Ends what `awaits_announcement` holds back, and then answers as `inspect` does.
     fn admit_clients(id: ComputeId) -> ComputeInfo;
@@ -328,11 +261,6 @@ pub struct SessionRequest {
     /// As in the login's look-up. A compute that a controller of 0.2 started was not told.
     #[serde(default)]
     pub is_app_ordinary: bool,
-    /// The [`crate::security::PasswordStamp::digest`] of the password that `ordinary_role` has proven,
-    /// if that was its own. The role must still have it, and be no superuser.
-    pub role_password: Option<[u8; 32]>,
-    /// That of the passwords which the session sets.
-    pub password_epoch: Option<crate::security::PasswordEpoch>,
     /// Asks for a ticket. [`open_session`] clears it unless the host is on this machine.
     pub wants_ticket: bool,
     /// The client is a forwarder. [`open_session`] clears it for a host of Silt 0.3.
@@ -341,9 +269,6 @@ pub struct SessionRequest {
     /// That forwarder takes `Hold`s from the start.
     #[serde(default)]
     pub wants_pass: bool,
-    /// A replica may begin the session before it has caught up.
-    #[serde(default)]
-    pub accepts_staleness: bool,
     /// `None` for a cancel request.
     pub client: Option<ClientInfo>,
 }

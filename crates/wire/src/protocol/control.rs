@@ -18,11 +18,8 @@ use silt_consensus::enrolment::{DiskPast, Removal};
 
 use super::compute::ServerLog;
 use super::pages::Routes;
-use super::reports::WriterTally;
-use super::usage::Reading;
 use crate::drain::Drain;
 use crate::health::Symptom;
-use crate::security::{PasswordEpoch, RoleLookup};
 use crate::{ComputeMode, NodeEntry, Protocol, Role, Token};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,13 +137,7 @@ impl LogReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LogAdvice {
     /// Every shard has confirmed an upload up to `uploaded`, so the log before it may go.
-    /// The part of it from `needed_from` on must be in the archive first, and stay there.
-    Keep {
-        uploaded: Lsn,
-        membership: Membership,
-        #[serde(default)]
-        needed_from: Option<Lsn>,
-    },
+    Keep { uploaded: Lsn, membership: Membership },
     /// The catalog does not know the log. It may go once another member says that it was deleted.
     Unknown,
 }
@@ -160,7 +151,7 @@ pub enum ComputeAdvice {
     Stop,
 }
 
-/// The user name in a Silt URL: `role.tenant.branch`, then `~position` or `~replica` if it is read-only.
+/// The user name in a Silt URL: `role.tenant.branch`, then `~position` if it is read-only.
 ///
 /// The branch rides in the user name because every driver passes that on unchanged, and because
 /// it then survives `\connect` to another database.
@@ -171,13 +162,7 @@ pub struct Login {
     pub branch: String,
     #[serde(rename = "at", default, with = "crate::mode::as_optional_lsn")]
     pub mode: ComputeMode,
-    /// Whether a replica may begin the session before it has caught up. Only hosts are told.
-    #[serde(skip)]
-    pub accepts_staleness: bool,
 }
-
-const REPLICA_VIEW: &str = "replica";
-const STALE_REPLICA_VIEW: &str = "replica-stale";
 
 impl Login {
     /// Owns the tenant's database, and is no superuser.
@@ -186,8 +171,6 @@ impl Login {
     pub const ADMIN_ROLE: &str = "admin";
     /// After a user name, this asks for no session, but only that a draining gateway waits for the client.
     pub const HOLD_SUFFIX: &str = "~hold";
-    /// After a user name, this asks that the role's own password be tried, even if that is a URL's role.
-    pub const OWN_SUFFIX: &str = "~own";
 
     /// The value, if this word of a client's `options` sets `silt.branch`. Postgres accepts any
     /// setting with a dot in its name, so that one is passed on with the others.
@@ -197,29 +180,18 @@ impl Login {
             .find_map(|flag| word.strip_prefix(flag)?.strip_prefix("silt.branch="))
     }
 
-    /// `branch` ends in `~` and a view if the login is read-only. `None` if that is malformed.
+    /// `branch` ends in `~` and an LSN if the login is read-only. `None` if that is malformed.
     pub fn from_names(role: &str, tenant: &str, branch: &str) -> Option<Self> {
-        let (branch, view) = branch.split_once('~').map_or((branch, None), |it| (it.0, Some(it.1)));
-        let mode = match view {
-            None => ComputeMode::Writer,
-            Some(REPLICA_VIEW | STALE_REPLICA_VIEW) => ComputeMode::Replica,
-            Some(at) => {
-                let at = Lsn(u64::from_str_radix(at, 16).ok()?);
-                ComputeMode::ReadAt(Some(at).filter(|at| *at < Lsn::MAX)?)
-            }
+        let (branch, at) = match branch.split_once('~') {
+            Some((branch, at)) => (branch, Some(Lsn(u64::from_str_radix(at, 16).ok()?))),
+            None => (branch, None),
         };
         Some(Self {
             role: role.into(),
             tenant: tenant.into(),
             branch: branch.into(),
-            mode,
-            accepts_staleness: view == Some(STALE_REPLICA_VIEW),
+            mode: ComputeMode::at(at),
         })
-    }
-
-    /// A role could otherwise choose a moment at which it had more rights.
-    pub fn takes_role_passwords(&self) -> bool {
-        !matches!(self.mode, ComputeMode::ReadAt(_))
     }
 
     /// Whether it opens `main` for writing.
@@ -244,10 +216,6 @@ impl fmt::Display for Login {
         match self.mode {
             ComputeMode::Writer => Ok(()),
             ComputeMode::ReadAt(at) => write!(formatter, "~{:016X}", at.0),
-            ComputeMode::Replica if self.accepts_staleness => {
-                write!(formatter, "~{STALE_REPLICA_VIEW}")
-            }
-            ComputeMode::Replica => write!(formatter, "~{REPLICA_VIEW}"),
         }
     }
 }
@@ -295,8 +263,6 @@ pub struct Lookup {
     /// `app` may not log in while it is a superuser.
     #[serde(default)]
     pub is_app_ordinary: bool,
-    /// `None` until the cluster is at [`ClusterVersion::PRIMARIES`].
-    pub password_epoch: Option<PasswordEpoch>,
 }
 
 /// What a shard's owner has put in object storage for one timeline.
@@ -306,15 +272,6 @@ pub struct Upload {
     pub reaches: Lsn,
     /// What ingest has stored since the last report.
     pub new_bytes: u64,
-    /// From shard zero: the first WAL that a replication slot may read, as of `reaches`.
-    #[serde(default)]
-    pub wal_needed_from: Option<Lsn>,
-}
-
-impl From<Lsn> for Upload {
-    fn from(reaches: Lsn) -> Self {
-        Self { reaches, ..Self::default() }
-    }
 }
 
 crate::service! {
@@ -330,12 +287,6 @@ crate::service! {
 
     /// From an acceptor that has given its last reply. Replaces any earlier ticket of that node.
     fn leave_ticket(member: Member, number: u64) -> ();
-
-    /// From a compute host: stores readings of tenants' usage.
-    fn save_usage(readings: Vec<Reading>) -> ();
-
-    /// From a controller: saves the usage that this one has counted.
-    fn flush_usage() -> ();
 
     /// From a starting acceptor: whether `boot` is the first to show that ticket. A process that
     /// carries on from the last one shows it under that one's name.
@@ -386,10 +337,6 @@ crate::service! {
     /// A read-only login has those of its position.
     fn password(login: Login) -> Lookup;
 
-    /// From a gateway: the password that the login's role has in Postgres, if that opens the branch.
-    /// It starts no compute, and answers alike for a role or a branch that does not exist.
-    fn role_password(login: Login) -> RoleLookup;
-
     /// From a gateway: the compute for `login`, started if need be. Fails with `Denied` unless
     /// `proven` is still the password. The call may be served long after its client has gone, so it
     /// starts none and fails with `Superseded` if the branch's `stops` are no longer those of the look-up.
@@ -407,9 +354,6 @@ crate::service! {
 
     /// From a compute host: stores a writer's log, unless its timeline has ended.
     fn save_server_log(tenant: TenantId, timeline: TimelineId, log: ServerLog) -> ();
-
-    /// The same for the tally of a fork's writer that has ended.
-    fn save_tally(tenant: TenantId, timeline: TimelineId, tally: WriterTally) -> ();
 
     /// From a starting acceptor: whether its disk is of the cluster's present history, and not of one
     /// that a restore has undone. It records nothing.

@@ -5,8 +5,6 @@ pub mod control;
 pub mod gateway;
 pub mod log;
 pub mod pages;
-pub mod reports;
-pub mod usage;
 
 #[cfg(test)]
 mod formats;

@@ -6,8 +6,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_base::{
-    Error, ImageId, Inherited, Key, KeyRange, KeySet, Lineage, Lsn, NodeName, Result, Retention,
-    Shard, TenantId, TimelineId,
+    ImageId, Key, KeyRange, KeySet, Lineage, Lsn, NodeName, Retention, Shard, TenantId, TimelineId,
 };
 
 use crate::{Protocol, Role};
@@ -38,33 +37,7 @@ pub type Routes = Vec<Vec<NodeName>>;
 pub struct Subject {
     /// Given by controllers. A compute gives none, and means the lineage in its credentials.
     pub lineage: Option<Arc<Lineage>>,
-    /// The number of one of the shards that the tenant began with. From [`Shard::COUNT_MAX`] on, it
-    /// is a code for a shard of a split, which a server that knows no splits refuses.
     pub shard: u8,
-}
-
-impl Subject {
-    /// `first_count` is that of the lineage, even if the call does not give one.
-    pub fn new(lineage: Option<Arc<Lineage>>, first_count: u8, shard: Shard) -> Self {
-        let code = shards_of_splits().find(|(_, it)| *it == shard && shard.count != first_count);
-        Self { lineage, shard: code.map_or(shard.number, |(code, _)| code) }
-    }
-
-    /// The shard that it names, of a tenant that began with `first_count`.
-    pub fn shard_among(&self, first_count: u8) -> Result<Shard> {
-        if self.shard < first_count {
-            return Ok(Shard { number: self.shard, count: first_count });
-        }
-        let named = shards_of_splits().find(|(code, _)| *code == self.shard).map(|it| it.1);
-        named.filter(|shard| Shard::can_split(first_count, shard.count)).ok_or_else(|| {
-            Error::invalid(format_args!("there is no shard {} of {first_count}", self.shard))
-        })
-    }
-}
-
-/// Every shard that a split can make, with its code. Nodes of different releases must agree on these.
-fn shards_of_splits() -> impl Iterator<Item = (u8, Shard)> {
-    (Shard::COUNT_MAX..=u8::MAX).zip((2..=Shard::SPLIT_COUNT_MAX).step_by(2).flat_map(Shard::all))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,10 +171,6 @@ crate::service! {
     /// of them as fit in [`BYTES_PER_SCAN_MAX`].
     fn scan(subject: Subject, at: Lsn, range: KeyRange, limit: u32) -> Scanned as Compact;
 
-    /// The saved WAL of the subject's own timeline from `from` to a record's end, from acceptors or
-    /// else the archive. Some must be saved beyond `from`. `NotKept` if neither has it any more.
-    fn read_wal(subject: Subject, from: Lsn) -> Bytes as Compact;
-
     /// Ingests towards `wanted` for at most `patience`, and says how far ingest has come.
     /// That is a position of an ancestor while one of them is behind.
     fn ingest(subject: Subject, wanted: Lsn, patience: Duration) -> Lsn;
@@ -287,31 +256,4 @@ crate::service! {
     /// Has the owner refuse the LSNs after `last_kept` for good, so that `clean` drops their versions.
     /// All the timeline's WAL must be uploaded.
     fn give_up_after(subject: Subject, last_kept: Lsn) -> ();
-
-    /// Has the owner upload, and say which layers from before a split its confirmed manifest lists.
-    fn inherited(subject: Subject) -> Inherited;
-
-    /// The count of the tenant's last split, as object storage has it, or `None` if there was none.
-    /// The server lets go of the tenant's earlier shards. A compute may ask about its own tenant.
-    fn last_split(tenant: TenantId) -> Option<u8>;
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_subject_names_each_shard_that_a_tenant_can_have_and_no_other() {
-        for first in 1..=Shard::COUNT_MAX {
-            let counts =
-                (first..=u8::MAX).filter(|it| *it == first || Shard::can_split(first, *it));
-            let shards = Vec::from_iter(counts.flat_map(Shard::all));
-            let named = |shard| Subject { lineage: None, shard }.shard_among(first).ok();
-            assert_eq!(Vec::from_iter((0..=u8::MAX).filter_map(named)), shards);
-            assert!(
-                shards.iter().all(|it| named(Subject::new(None, first, *it).shard) == Some(*it))
-            );
-        }
-        assert_eq!(Subject::new(None, 1, Shard { number: 15, count: 16 }).shard, 135);
-    }
 }

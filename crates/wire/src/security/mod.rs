@@ -8,11 +8,9 @@ mod handshake_queue;
 mod public_tls;
 mod secrets;
 mod token;
-mod verifier;
 
 pub use failed_logins::{fail_login, log_failed_login};
 pub use handshake_queue::{HandshakeQueue, Stranger};
 pub use public_tls::{Identity, PublicTls, PublicTlsOptions, channel_binding_of};
 pub use secrets::{ClusterSecrets, Rotation, Secrets};
 pub use token::{Principal, Token};
-pub use verifier::{PasswordEpoch, PasswordStamp, RoleLookup, Salting, Verifier};
