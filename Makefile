@@ -3,7 +3,7 @@ export PATH := $(HOME)/.cargo/bin:$(PATH)
 NEXTEST := cargo nextest run --workspace --locked $(if $(CLUSTERS),--test-threads $$((2 * $(CLUSTERS))))
 CONFORMANCE := binary(/^conformance/)
 VERSIONED := package(silt-postgres) and kind(test) and not binary(replay_fuzz) and not test(/_images_|the_writer_finds/) \
-	or package(silt) and test(/^(compute::(clean_stops|copies|interruptions|library|postgres_state|unlogged_forks)|log::overlapping_flushes|security::superusers|tls::identity)::|unlogged_bloom|in_a_toast_index|^read_replicas::(redo|starts)::|^tools::failed_runs::the_slowest_statements/)
+	or package(silt) and test(/^(compute::(clean_stops|copies|interruptions|library|postgres_state|unlogged_forks)|log::overlapping_flushes|security::superusers|tls::identity)::|unlogged_bloom|in_a_toast_index|^tools::failed_runs::the_slowest_statements/)
 # These tests fail for an ordinary user, so nextest leaves them out and counts them as skipped.
 UNRUNNABLE := $(if $(filter 0,$(shell id -u)),none(),test(/_needs_root$$/))
 
@@ -64,13 +64,11 @@ open-bugs: setup-tests ## Run the scripts of the known issues, and expect each t
 lint: setup-tests ## Check the formatting, and run the linters and the type checker
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- --deny warnings
-	flake8 --max-line-length 120 scripts/plot.py scripts/record-release.py scripts/split-dense.py scripts/test-cost.py crates/silt/tests/end_to_end/tls
+	flake8 --max-line-length 120 scripts/plot.py scripts/record-release.py scripts/test-cost.py crates/silt/tests/end_to_end/tls
 	flake8 --config scripts/open-bugs/.flake8 scripts/open-bugs
-	mypy --strict --cache-dir target/mypy scripts/plot.py scripts/record-release.py scripts/split-dense.py scripts/test-cost.py scripts/open-bugs/run.py
-	flake8 --max-line-length 120 integrations/pytest crates/silt/tests/end_to_end/tools/agents
-	mypy --strict --allow-untyped-decorators --cache-dir target/mypy integrations/pytest/pytest_silt
+	mypy --strict --cache-dir target/mypy scripts/plot.py scripts/record-release.py scripts/test-cost.py scripts/open-bugs/run.py
 	scripts/open-bugs/run.py --check
-	shellcheck --severity warning .ci/run .ci/stage scripts/bench-sparse.sh scripts/far.sh scripts/package.sh deploy/upgrade-postgres.sh
+	shellcheck --severity warning .ci/run .ci/stage scripts/bench-sparse.sh scripts/far.sh scripts/package.sh
 	cc -Wall -Wextra -Werror -fsyntax-only scripts/far.c
 
 setup: ## Install the packages and the Rust toolchain that are missing

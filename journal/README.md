@@ -18,7 +18,7 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 - [The client asks the quorum](the-client-asks-the-quorum.md): one round trip for a statement, with no clock; [the term port](the-term-port.md) and [the forwarder](the-forwarder.md).
 - [Starting beside the commit](starting-beside-the-commit.md): three chains that now overlap, and one gate.
 - [The rest of a run](the-rest-of-a-run.md): what the median still pays, against the roofline.
-- [The forwarder answers `BEGIN`](the-forwarder-answers-begin.md) and [whole tables](whole-tables.md): the median's round trips, and the tail's misses.
+- [The forwarder answers `BEGIN`](the-forwarder-answers-begin.md), which was taken out again, and [whole tables](whole-tables.md): the median's round trips, and the tail's misses.
 - Release 0.4 [against 0.3](timing-release-0.4.md), [on separate machines](release-0.4-on-separate-machines.md), and [its last checks](release-0.4-checks.md).
 - [The baseline](baseline.md): the first version that worked, and the burst that broke it.
 - [The main job on 17 machines](many-machines.md): what doubling gains, and the tenant that capped it.
@@ -56,7 +56,7 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 - [Any page server reads](any-server-reads.md): failover without a controller, and one owner for writes.
 - [Reusing a generation](reusing-a-generation.md): reopening a timeline without deposing its siblings.
 - [Leaving a page server](leaving-a-page-server.md): telling a frozen one from one that is ingesting.
-- [Splitting a tenant](splitting-a-tenant.md), [manifests in parts](manifests-in-parts.md) and [an index of dates](an-index-of-dates.md): no cost may grow with a tenant.
+- [Manifests in parts](manifests-in-parts.md) and [an index of dates](an-index-of-dates.md): no cost may grow with a tenant.
 
 ## Postgres
 
@@ -84,8 +84,6 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 - [Import](import.md): opening someone else's data directory safely.
 - [Comparing a copy](comparing-a-copy.md): finding where a copy over SQL differs from its source.
 - [Importing a running server](import-of-a-running-server.md) with no local copy.
-- What a primary needs: [roles' passwords](passwords-of-roles.md), [settings and sizes](settings-and-sizes.md), [live replicas](live-replicas.md) and [logical replication](logical-replication.md).
-- [A fork's report](a-forks-report.md): exact counts from its own WAL.
 
 ## The control plane
 
@@ -103,7 +101,6 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 - [Protection, undeleting and the audit log](undelete.md): the ways in which a leaked token could still have destroyed `main`.
 - [The branch in the user name](branch-in-the-user-name.md): one port for every branch and any client.
 - [Sharing requests to etcd](sharing-requests-to-etcd.md), and why a run still makes too many.
-- [Tokens that make tokens](tokens-that-make-tokens.md).
 - [Outside services](outside-services.md): S3's SlowDown, a full etcd, and traffic between zones.
 
 ## Checks and reviews

@@ -8,9 +8,11 @@ has only what is not built, and what is itself promised. To keep a bug in both w
 
 ## Passwords of roles, and URLs of revoked tokens
 
-**Verdict: no promise is broken.** That a branch's password opens every ordinary role is itself [a promise](../docs/access.md#roles).
-Revocation promises that the *token* stops working, and it does. A branch has one password, whoever fetched it, and its URL is promised to last.
-To void it with a token would end every other holder's sessions. For a login that can be ended by itself, give a role [its own password](passwords-of-roles.md).
+**Verdict: no promise is broken.** That a branch's password opens every ordinary role is itself [a promise](../docs/access.md#roles), and imports remove roles' own
+passwords. Revocation promises that the *token* stops working, and it does. A branch has one password, whoever fetched it, and its URL is promised to last.
+To void it with a token would end every other holder's sessions; a password for each token or role is a feature that is not built.
+
+It stays among the known issues because Postgres takes `CREATE ROLE … PASSWORD` without a word, so a user may rely on it.
 
 ## Floods
 

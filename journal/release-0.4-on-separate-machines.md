@@ -58,7 +58,7 @@ The counts of that layout's first turn hold: 0.004 misses a run left their machi
 
 ## A dense tenant splits
 
-[`split-dense.py`](../scripts/split-dense.py) loaded 50 million rows, 42.1 GB, into one shard. They took 16 GB of layers, and each of eight page servers had a cache of 8 GiB, so the owner kept 6.4 GiB.
+`split-dense.py` loaded 50 million rows, 42.1 GB, into one shard. They took 16 GB of layers, and each of eight page servers had a cache of 8 GiB, so the owner kept 6.4 GiB.
 Each row follows from a formula, and a row that was changed by hand failed the check. Object storage was SeaweedFS 4.18 on seven machines, 20 ms away, since no machine had the disk for it.
 Eight writers updated scattered rows, and `silt run` made 6,000 runs an hour.
 

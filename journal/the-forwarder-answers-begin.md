@@ -4,7 +4,7 @@
 That table counts only what Silt adds to stock Postgres, and so hid a wait that both have: 41 of a run's 184 requests are a lone `BEGIN`.
 Each takes a round trip, for an answer that is known beforehand. psycopg sends it so too.
 
-**The change.** The forwarder passes a plain `BEGIN` on and answers it at once. [The internals](../docs/internals/forwarder.md#answering-begin) have the conditions.
+**The change.** The forwarder passes a plain `BEGIN` on and answers it at once. The internals have the conditions.
 By count that saves 41 round trips a run, which is about 90 ms at 2.15 ms each.
 
 **What kind of gain this is.** A client waits that much less. But storage is no faster, and a proxy in front of stock Postgres could save the same.
@@ -65,3 +65,13 @@ Six psycopg clients ran transactions of two inserts through `silt proxy`, and ro
 | Announce a fork's lone commits only with heartbeats | about 20 ms of processor time, and no wait | A fork's replica would lag by 250 ms |
 
 A profile of 50 runs found no function of Silt's above 0.5% of the processor time. Switching threads took the most, in every role. The goals for processor time and for the catalog's requests stay missed.
+
+## Why it was taken out
+
+The shortcut could stay only if a client cannot tell it from stock Postgres. A review by a model that had not written it found two differences, both in this entry's own account.
+
+- Under cancels, 72 sessions ended in 20 s. On stock Postgres a cancel fails one statement, and never ends a session. A small `statement_timeout` can do the same.
+- The transaction starts after its client was told that it had. A client that reads a clock after `BEGIN` has returned can then get a later `now()`, which stock Postgres never gives.
+
+Neither can be mended while the answer comes before the work. And the gain is not storage's: with a proxy that did the same for stock Postgres, both sides would lose 85 ms and the allowance a quarter of that, so the excess would rise by about 20 ms.
+So the table above is the excess with the shortcut, and every later figure is without it, with both sides treated alike. Commit `449a5076` has the code.

@@ -1,5 +1,31 @@
 # Work that is in the history and not in the tree
 
+## `449a5076`
+
+CI refused two submissions after `b6066dac`, each over one test that failed by chance. Their own commits were lost, and `449a5076` holds the tree of the later one, `88b94842`.
+Journal entries name some of the lost commits, such as `2f0ebad9` and `27b47697`. The fixes and the speed work are in today's tree. The features were taken out, since nobody had tested them from outside and the release only mends.
+
+Each feature is in that one commit, so the table names its files there, without `crates/` and `src/`. Its design is in `git show 449a5076:journal/NAME.md`, and its bugs are in that commit's `journal/bugs`.
+`git log --grep 'features out' 449a5076..` lists most of the commits that removed them.
+
+| Feature | Main files | Design | What was measured |
+|---|---|---|---|
+| Splits of shards | `layers/split.rs`, `pageserver/splits.rs`, `controller/background/split.rs`, `page-client/layout.rs` | `splitting-a-tenant` | [42 GB went from 1 shard to 16](release-0.4-on-separate-machines.md#a-dense-tenant-splits) in 40 to 60 s a step, and from 1 to 8 through 11 kills, with every row right |
+| Roles' own passwords | `gateway/role_passwords.rs`, `controller/branches/role_passwords.rs`, `preload/postgres/passwords.rs`, `wire/security/verifier.rs` | `passwords-of-roles` | No timing. An export and an import revived voided passwords |
+| Tenants' settings, branches' sizes and idle timeouts | `base/branch_options.rs`, `controller/branches/options.rs`, `compute/postmaster/`, `compute/compute/sleep.rs` | `settings-and-sizes` | Logins under 313 values of settings |
+| Live replicas | `compute/wal/replica.rs`, `controller/branches/wake/replica.rs`, `preload/postgres/replica.rs` | `live-replicas` | A lag of 47 / 119 ms at 10,900 records a second, once |
+| Logical replication | `postgres/ingest/slots.rs`, `preload/slots.rs`, `compute/wal/decoded.rs` | `logical-replication` | No throughput was measured |
+| Reports, and a diff by objects | `postgres/tally/`, `controller/reports/`, `compute/schema/` | `a-forks-report` | Tests only |
+| Narrower tokens | `controller/tokens/`, `silt/commands/run/token.rs` | `tokens-that-make-tokens` | Tests only. `pg_stats` showed such a token values that its parent had masked |
+| Usage, and a dashboard | `controller/usage/`, `wire/meter.rs`, `deploy/dashboard.json` | `usage` | Tests only. Grafana never opened the dashboard |
+| Bisecting, MCP and a plugin for pytest | `silt/commands/bisect.rs`, `silt/commands/mcp/`, `integrations/pytest` | none | Tests only |
+| A script for major upgrades | `deploy/upgrade-postgres.sh` | [its bug](bugs/major-upgrade-left-databases-behind.md) | Tests only |
+| The forwarder's own answer to `BEGIN` | `preload/session/begins.rs`, `forwarder` | [kept here](the-forwarder-answers-begin.md) | 85 ms of a run's median |
+
+Cluster version 9 and node protocol 14 of that commit were never released. Today's have the same numbers and other contents, so a feature that returns needs a new version.
+
+## `f173feb`
+
 Commit `f173feb` holds features and speed work that nobody reviewed. The review of correctness was made on the code before it, so
 it was merged with `-s ours`, and only fixes of bugs were taken from it, each with a test.
 

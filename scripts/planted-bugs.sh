@@ -8,8 +8,7 @@ BUGS=(
   sequence-log-count brin-hole changed-page-is-closed-late fork-reads-its-parents-changed-page
   nodes-do-not-drain new-format-before-the-version unrecorded-crash
   acknowledge-on-send deposed-writer-acknowledges pages-come-from-the-newest-position
-  fork-ignores-its-position one-acceptor-commits head-skips-asynchronous-commits replicas-admit-at-once
-  slots-lack-snapshots
+  fork-ignores-its-position one-acceptor-commits head-skips-asynchronous-commits
 )
 
 check() { target/debug/silt-promises local "$record" "$@" >"$record.txt" 2>&1 || true; }
@@ -31,9 +30,6 @@ is_caught() {
     one-acceptor-commits) strike no-majority && broke 'promise 5,' ;;
     head-skips-asynchronous-commits)
       SILT_POSTGRES_SETTINGS=wal_writer_delay=10s strike calm && broke 'a fork has asynchronous commits' ;;
-    replicas-admit-at-once)
-      SILT_PLANTED_BUG=$bug check --length 0s --disasters paused-replica && broke 'a replica shows' ;;
-    slots-lack-snapshots) strike calm && broke 'a slot gives' ;;
     unrecorded-crash) strike unrecorded-crash --seed 1 && broke 'no node panics' && broke 'no compute ends' ;;
     nodes-do-not-drain) SILT_DRAIN_TIMEOUT=0s upgrade && broke 'a rolling restart' ;;
     new-format-before-the-version) upgrade && grep -q 'has the unknown format' "$record/controller-2.log" ;;

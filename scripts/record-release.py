@@ -5,7 +5,7 @@
 
 The archive also holds answers.json: what the release's own Postgres answered on each branch and at
 each recorded moment. The nodes are killed at the end, with WAL that is not uploaded. Whatever can
-expire is given a century, except a deleted branch. Needs psycopg, pg_virtualenv, and release 0.4 or later.
+expire is given a century, except a deleted branch. Needs psycopg, and release 0.2 or later.
 """
 
 import argparse
@@ -70,12 +70,10 @@ class Recorder:
         self.heads: dict[str, State] = {}
         self.moments: list[dict[str, Any]] = []
 
-    def run(self, *command: str, **more: str) -> str:
-        variables = {"PATH": os.environ["PATH"], "SILT_DIR": str(self.home), **SETTINGS, **more}
+    def silt(self, line: str) -> str:
+        variables = {"PATH": os.environ["PATH"], "SILT_DIR": str(self.home), **SETTINGS}
+        command = [str(self.program), *line.split()]
         return subprocess.check_output(command, env=variables, text=True).strip()
-
-    def silt(self, line: str, **variables: str) -> str:
-        return self.run(str(self.program), *line.split(), **variables)
 
     def nodes(self) -> Any:
         return json.loads(self.silt("status --json"))["nodes"]
@@ -211,61 +209,6 @@ def fill_log(cluster: Recorder) -> str:
     return error
 
 
-def fill_split(cluster: Recorder) -> None:
-    """Two splits. `main` has its own layers from each count, and the fork's last upload is from before the second."""
-    cluster.create_tenant("grown", shards=1)
-    cluster.moment("grown/main")
-    cluster.silt("branch upload grown/main")
-    cluster.silt("tenant split grown --shards 2")
-    cluster.fork("grown/asleep", "main")
-    for branch in ("grown/main", "grown/asleep"):
-        cluster.write(branch)
-        cluster.silt(f"compute stop {branch}")
-        cluster.silt(f"branch upload {branch}")
-    cluster.silt("tenant split grown --shards 4")
-    cluster.write("grown/main")
-    cluster.silt("branch upload grown/main")
-
-
-def fill_import(cluster: Recorder) -> None:
-    """An import whose source has a role with a password."""
-    role = "create role reader login password 'imported'"
-    script = f'psql -c "{role}" && "$0" tenant import imported --from "postgresql://$PGUSER@$PGHOST:$PGPORT/postgres"'
-    cluster.run("pg_virtualenv", "-t", "-v", "15", "sh", "-c", script, str(cluster.program))
-
-
-def fill_primary(cluster: Recorder) -> dict[str, Any]:
-    """What a primary and its agents have: settings, a slot, roles' passwords, a replica, a report and tokens."""
-    cluster.silt("tenant update grown --setting work_mem=7MB")
-    cluster.silt("branch update grown/asleep --size medium --idle-timeout 7m")
-    cluster.silt("branch update grown/main --logical-replication true")
-    cluster.sql("grown/main", "create role voided login password 'voided'")
-    cluster.silt("branch rotate-password grown/main")
-    cluster.sql(
-        "grown/main",
-        "create role reader login password 'own'",
-        "create table changes (note text)",
-        "select pg_create_logical_replication_slot('feed', 'test_decoding')",
-        "insert into changes values ('uploaded')",
-    )
-    cluster.silt("compute stop grown/main")
-    cluster.silt("branch upload grown/main")
-    cluster.sql("grown/main", "insert into changes values ('only in the log')")
-    replica_url = cluster.silt("url grown/main --replica")
-    psycopg.connect(replica_url).close()
-
-    maker = json.loads(cluster.silt("token create --json --tenant grown"))
-    as_maker = {"SILT_URL": json.loads(cluster.silt("status --json"))["url"], "SILT_TOKEN": maker["secret"]}
-    made = json.loads(cluster.silt(f"token create --json --tenant grown --branch asleep --ttl {CENTURY}", **as_maker))
-    return {
-        "changes": cluster.sql("grown/main", "select data from pg_logical_slot_peek_changes('feed', null, null)"),
-        "replica_url": replica_url,
-        "report": json.loads(cluster.silt("branch report grown/asleep --json")),
-        "maker_id": maker["id"],
-        "made_token": made["secret"],
-    }
-
-
 def has_witnesses(cluster: Recorder) -> bool:
     return any(node.get("load", {}).get("catalog_witnesses") for node in cluster.nodes())
 
@@ -275,9 +218,6 @@ def fill(cluster: Recorder) -> dict[str, Any]:
     fill_shop(cluster)
     logged_error = fill_log(cluster)
     fill_wide(cluster)
-    fill_split(cluster)
-    fill_import(cluster)
-    primary = fill_primary(cluster)
     cluster.create_tenant("idle", shards=1)
     cluster.sql("idle/main", "insert into scratch select from generate_series(1, 100)")
     cluster.silt("compute stop idle/main")
@@ -322,7 +262,6 @@ def fill(cluster: Recorder) -> dict[str, Any]:
         "tokens": tokens,
         "unlogged_rows": int(unlogged_rows),
         "logged_error": logged_error,
-        "primary": primary,
     }
 
 

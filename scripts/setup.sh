@@ -15,9 +15,9 @@ if [ "${1:-}" = --tests ]; then
     bison dpkg-dev flex                                   # Postgres's own test suites
     etcd-client iproute2 libfaketime nftables             # the check of the promises
     chromium chromium-driver python3-selenium             # the console
-    python3-pytest-xdist python3-venv                     # the plugin for pytest, and tools from PyPI
+    python3-venv                                          # the validator of OpenAPI
     pgbouncer                                             # a source behind a pooler
-    prometheus                                            # tests the alerts and the dashboard
+    prometheus                                            # promtool, for the alerts
     postgresql-15-postgis-3 postgresql-15-postgis-3-scripts # an extension with its own indexes
     python3-asyncpg python3-psycopg2 python3-sqlalchemy   # drivers
     ruby-activerecord ruby-pg                             # Rails's
@@ -71,11 +71,10 @@ install_newer_postgres() {
   done
 }
 
-# A validator of OpenAPI, and the official client of the Model Context Protocol.
 install_python_tools() {
   [ ! -x "$PYTHON_TOOLS/bin/openapi-spec-validator" ] || return 0
   as_root /usr/bin/python3 -m venv "$PYTHON_TOOLS"
-  as_root "$PYTHON_TOOLS/bin/pip" install --quiet openapi-spec-validator==0.9.0 mcp==2.4.1
+  as_root "$PYTHON_TOOLS/bin/pip" install --quiet openapi-spec-validator==0.9.0
 }
 
 has_recent_rust() {

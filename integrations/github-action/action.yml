@@ -1,8 +1,8 @@
 name: Silt branch
-description: Creates, resets, reports on or deletes a pull request's own branch of a Silt database.
+description: Creates, resets or deletes a pull request's own branch of a Silt database.
 inputs:
   action:
-    description: create (keeps a branch that exists), reset (creates one that does not), report, or delete
+    description: create (keeps a branch that exists), reset (creates one that does not), or delete
     default: create
   url:
     description: A controller's URL
@@ -38,18 +38,9 @@ outputs:
   database-url-direct:
     description: The same without the proxy, for containers and other machines
     value: ${{ steps.branch.outputs.database-url-direct || steps.branch.outputs.database-url }}
-  branch-name:
-    description: The branch's name in Silt, after create or reset
-    value: ${{ steps.branch.outputs.branch-name }}
   authority-file:
     description: With authority, a file for PGSSLROOTCERT that lasts as long as the job
     value: ${{ steps.branch.outputs.authority-file }}
-  report:
-    description: After report, what was done to the branch since its last create or reset, as Markdown for a review comment
-    value: ${{ steps.branch.outputs.report }}
-  report-file:
-    description: After report, a file with the same as JSON
-    value: ${{ steps.branch.outputs.report-file }}
 runs:
   using: composite
   steps:

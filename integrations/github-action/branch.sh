@@ -209,25 +209,10 @@ publish_url() {
     # No other branch has this password.
     [[ $url == *"$password"* ]] || { echo "::error::$TENANT/$name changed meanwhile; try again"; exit 1; }
   fi
-  echo "branch-name=$name" >>"$GITHUB_OUTPUT"
   echo "$output=$url" >>"$GITHUB_OUTPUT"
 }
 
-# The report has the pull request's text, so it is not printed, where the runner would look for commands in it.
-publish_report() {
-  local end file
-  call none GET "$branches/$name"
-  require_ours
-  file=$(mktemp "${RUNNER_TEMP:-/tmp}/silt-report-XXXXXX.json")
-  call none GET "$branches/$name/report"
-  cp "$work/reply" "$file"
-  call none GET "$branches/$name/report?markdown=true"
-  end=$(od -An -N16 -tx1 /dev/urandom | tr -d ' ')
-  { echo "report-file=$file" && echo "report<<$end" && cat "$work/reply" && echo "$end"; } >>"$GITHUB_OUTPUT"
-  cat "$work/reply" >>"${GITHUB_STEP_SUMMARY:-/dev/null}"
-}
-
-[[ $ACTION =~ ^(delete|report)$ ]] || choose_parent
+[ "$ACTION" = delete ] || choose_parent
 choose_name
 case "$ACTION" in
 create)
@@ -238,16 +223,13 @@ reset)
   { exists && require_ours && reset && renew; } || create
   publish_url
   ;;
-report)
-  publish_report
-  ;;
 delete)
   # A wrong URL or tenant is "not found" too.
   call none GET "$tenant"
   { exists && require_ours && call not_found DELETE "$branches/$name"; } || echo "$TENANT/$name is gone already."
   ;;
 *)
-  echo "::error::the action is create, reset, report or delete, not '$ACTION'"
+  echo "::error::the action is create, reset or delete, not '$ACTION'"
   exit 1
   ;;
 esac

@@ -4,6 +4,6 @@
 
 **Cause.** The Action made a name of Silt's only from the input `branch`.
 
-**Fix.** `from` gets the same name, or the one that this token took in its place. The output `branch-name` says what was chosen.
+**Fix.** `from` gets the same name, or the one that this token took in its place.
 
 **Test.** `tools::integrations::the_github_action_forks_a_branch_by_the_name_that_git_has_for_it`.

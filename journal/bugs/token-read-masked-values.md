@@ -20,19 +20,3 @@ A plain `VACUUM` takes no such lock, but leaves the bytes in a page's free space
 It holds once the upgrade is finished, since earlier hosts lack the call, and not for earlier tokens.
 
 **Tests.** `a_token_for_a_masked_fork_finds_no_original_in_statistics_or_pages`. `a_token_for_production_finds_no_original_in_pages` is expected to fail.
-
-## Tokens that open a branch
-
-A token with `--branch` read the same originals, since making it cleaned nothing. The fix above does not suit it. A service makes one for each agent's fork, and `ANALYZE` reads up to 30,000 pages of each table.
-It also fails on a migration's lock, or on an index that needs a search path.
-
-So the controller asks the fork's tally, which reports use, in which tables rows were updated, deleted, truncated or rewritten. If there is none, nothing is woken. Otherwise the host deletes the statistics of those tables,
-of their parents and of unlogged tables, which locks and reads none of them. It then analyzes them in the background, and the answer waits a second for that at most. If the tally has a gap, all tables count.
-
-At first a parent kept the values of a partition that was dropped or detached, since no table that remained had lost a row. Autovacuum never analyzes a partitioned table, so they stayed for good.
-Now every parent of a database counts once a row of its `pg_inherits` has gone.
-
-**Left.** `main` has no tally, and production must not plan without statistics even briefly. To clean what a parent has masked would cost an `ANALYZE` in each of its forks, where one `--from` token cleans it for all.
-A fork that has changed only unlogged tables has an empty tally.
-
-**Test.** `a_token_that_opens_a_masked_fork_finds_no_original_in_statistics`.
