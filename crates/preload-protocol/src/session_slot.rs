@@ -22,8 +22,6 @@ pub struct SessionSlot {
     /// From the host: nonzero while the client is a forwarder that asks the acceptors itself, so
     /// that the backend may send it a [`crate::Hold`]. The host clears it when the session ends.
     pub takes_holds: AtomicU8,
-    /// From the library: nonzero if the session has run `LISTEN` since its last `DISCARD ALL`.
-    pub listens: AtomicU8,
 }
 
 /// The backend's bits of the state.
@@ -48,7 +46,6 @@ impl SessionSlot {
         self.state.store(0, Release);
         self.answered_at.store(0, Release);
         self.tls_alert.store(0, Release);
-        self.listens.store(0, Release);
     }
 
     /// For the backend, before it commits. If this returns false it must not.

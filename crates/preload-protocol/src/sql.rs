@@ -63,35 +63,6 @@ impl Request {
     }
 }
 
-/// A `Query` that only opens a transaction block, with no options. A forwarder may answer it itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PlainBegin {
-    /// The length of the whole message.
-    pub bytes: usize,
-    /// What Postgres answers.
-    pub tag: &'static str,
-}
-
-impl PlainBegin {
-    /// No longer message counts as one.
-    pub const BYTES_MAX: usize = 32;
-    /// A backend must know every form that a forwarder answers, and they may be of different releases.
-    const FORMS: [(&str, &str); 3] = [
-        ("BEGIN", "BEGIN"),
-        ("BEGIN TRANSACTION", "BEGIN"),
-        ("START TRANSACTION", "START TRANSACTION"),
-    ];
-
-    /// `bytes` begin with a message.
-    pub fn at_start_of(mut bytes: &[u8]) -> Option<Self> {
-        let (QUERY, body) = take_message(&mut bytes)? else { return None };
-        let text = body.strip_suffix(b"\0")?;
-        let text = text.strip_suffix(b";").unwrap_or(text);
-        let (_, tag) = Self::FORMS.iter().find(|it| text.eq_ignore_ascii_case(it.0.as_bytes()))?;
-        Some(Self { bytes: HEADER_BYTES + body.len(), tag })
-    }
-}
-
 /// Takes a whole message off `bytes`, and returns its type and its body.
 pub fn take_message<'a>(bytes: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
     let (header, rest) = bytes.split_first_chunk()?;
