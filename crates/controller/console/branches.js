@@ -78,7 +78,6 @@ export async function branchesView(tenant) {
     "section",
     {},
     title,
-    html("a", { href: `#/usage/${tenant}` }, "Usage by the hour"),
     form(
       fork,
       moment,
@@ -90,6 +89,6 @@ export async function branchesView(tenant) {
     html("h2", {}, "Branches"),
     html("div", { class: "bar" }, filter, count),
     chart.element,
-    html("p", { class: "faint" }, "Click a branch's line to pick a moment, or its name for its head. Amber branches expire, and those with a dot are awake."),
+    html("p", { class: "faint" }, "Click a branch's line to pick a moment, or its name for its head. Amber branches expire."),
   );
 }

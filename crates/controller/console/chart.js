@@ -5,7 +5,7 @@ import { html, svg } from "./dom.js";
 
 const ROW_HEIGHT = 26;
 const AXIS_HEIGHT = 28;
-const NAMES_WIDTH = 242;
+const NAMES_WIDTH = 230;
 const NAME_LENGTH_MAX = 26;
 const MARGIN = 50;
 const TICKS = 5;
@@ -62,8 +62,7 @@ export function branchChart(choose) {
       "g",
       {},
       svg("rect", { ...band, class: isChosen ? "row chosen" : "row", onclick }, svg("title", {}, `${branch.name}, from ${branch.forked_at}`)),
-      branch.awake ? svg("circle", { class: "awake", cx: 12, cy: y, r: 4 }) : null,
-      svg("text", { x: 24, y }, name),
+      svg("text", { x: 12, y }, name),
       parentRow == null ? null : svg("path", { class: "fork", d: `M${x},${Math.max(0, yOf(parentRow))} V${y}` }),
       svg("path", { class: branch.expires_at ? "life expires" : "life", d: `M${x},${y} H${xOf(now)}` }),
       isChosen && !Number.isNaN(chosen.time) ? svg("circle", { class: "moment", cx: xOf(chosen.time ?? now), cy: y, r: 5 }) : null,

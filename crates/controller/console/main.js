@@ -5,7 +5,6 @@ import { branchesView } from "./branches.js";
 import { form, html, reporting } from "./dom.js";
 import { nodesView } from "./nodes.js";
 import { tenantsView } from "./tenants.js";
-import { usageView } from "./usage.js";
 
 function signInView() {
   const token = html("input", { id: "token", class: "wide", type: "password", "aria-label": "Token" });
@@ -29,10 +28,9 @@ function signInView() {
 }
 
 function currentView() {
-  const [, view, name, days] = location.hash.split("/");
+  const [, view, name] = location.hash.split("/");
   if (!session.token()) return signInView();
   if (view === "nodes") return nodesView();
-  if (view === "usage" && name) return usageView(decodeURIComponent(name), Number(days) || 1);
   return view === "tenants" && name ? branchesView(decodeURIComponent(name)) : tenantsView();
 }
 

@@ -97,8 +97,6 @@ mod tests {
             tenant: Some(TenantId::generate()),
             is_forks_only: false,
             source: None,
-            source_use: None,
-            is_read_only: false,
             address: Ipv4Addr::LOCALHOST.into(),
         };
         let mut held = Vec::new();

@@ -4,9 +4,7 @@
 //! reaches that host. Ending it stops the compute, and lets a successor fence it.
 
 mod asynchronous;
-mod awake;
 mod lost_readers;
-mod options;
 mod stops;
 
 use std::collections::{HashMap, HashSet};
@@ -19,8 +17,7 @@ use silt_base::{BootId, ComputeId, Error, ErrorKind, Lsn, NodeName, Result, Tena
 use silt_log_client::Head;
 use silt_wire::protocol::compute::{self, ComputeInfo, ServerLog};
 use silt_wire::protocol::control::ComputeAdvice;
-use silt_wire::protocol::reports::WriterTally;
-use silt_wire::{ComputeMode, Dialer, Role};
+use silt_wire::{Dialer, Role};
 
 pub use self::lost_readers::stray_readers;
 pub use self::stops::Unlogged;
@@ -86,16 +83,6 @@ impl Computes {
         self.nodes.unless_down(writer.host, host.remove_remnants(writer.id, rewrites)).await
     }
 
-    /// Has a writer delete the statistics of these tables, or else of all.
-    pub async fn drop_statistics(
-        &self,
-        writer: &Compute,
-        tables: Option<Vec<(u32, u32)>>,
-    ) -> Result<()> {
-        let host = self.host(writer).with_timeout(REWRITE_WITHIN);
-        self.nodes.unless_down(writer.host, host.drop_statistics(writer.id, tables)).await
-    }
-
     pub fn has_lost_host(&self, compute: &Compute) -> bool {
         let roster = self.nodes.roster();
         roster.get(compute.host).is_none_or(|host| {
@@ -115,25 +102,14 @@ impl Computes {
         Ok(self.rows.get(&Slot::of_writers(timeline)).await?.and_then(|slot| slot.current))
     }
 
-    /// The lowest position that a writer or a replica of `timeline` may still read. One that starts
-    /// later reads no earlier than all that is uploaded by now.
+    /// The lowest position that a writer of `timeline` may still read. A writer that starts later
+    /// reads at the head.
     pub async fn lowest_floor(&self, timeline: TimelineId) -> Result<Lsn> {
-        let keys = [ComputeMode::Writer, ComputeMode::Replica].map(|it| Slot::at(timeline, it));
-        let slots = try_join_all(keys.iter().map(|key| self.rows.get(key))).await?;
-        let computes = slots.iter().flatten().flat_map(Slot::computes);
-        let answers = join_all(computes.map(|compute| self.inspect(compute))).await;
+        let slot = self.rows.get(&Slot::of_writers(timeline)).await?;
+        let writers = slot.iter().flat_map(Slot::computes);
+        let answers = join_all(writers.map(|writer| self.inspect(writer))).await;
         let floors = answers.into_iter().map(|answer| answer.map_or(Lsn::ZERO, |info| info.floor));
         Ok(floors.min().unwrap_or(Lsn::MAX))
-    }
-
-    /// From where the timeline's replica still needs the acceptors' WAL. That is at most half a minute
-    /// back, since it would end otherwise. One whose host does not answer promptly keeps nothing.
-    pub async fn wal_needed_by_replica(&self, timeline: TimelineId) -> Result<Lsn> {
-        const PATIENCE: Duration = Duration::from_millis(500);
-        let slot = self.rows.get(&Slot::at(timeline, ComputeMode::Replica)).await?;
-        let Some(replica) = slot.and_then(|slot| slot.current) else { return Ok(Lsn::MAX) };
-        let info = tokio::time::timeout(PATIENCE, self.inspect(&replica)).await;
-        Ok(info.ok().and_then(|info| info.ok()?.needs_wal_from).unwrap_or(Lsn::MAX))
     }
 
     /// Runs `seal` and kills the timeline's computes, where their hosts answer promptly: writers at
@@ -216,17 +192,6 @@ impl Computes {
         let answers = join_all(self.hosts_that_are_up().into_iter().map(ask)).await;
         let is_partial = is_down || answers.iter().any(Result::is_err);
         Ok((answers.into_iter().flatten().flatten().collect(), is_partial))
-    }
-
-    /// The tallies that hosts hold for a timeline, and the failure of a host that may hold more.
-    pub async fn tallies(&self, timeline: TimelineId) -> (Vec<WriterTally>, Option<Error>) {
-        const PATIENCE: Duration = Duration::from_secs(15);
-        let ask = |host: compute::Client| async move {
-            host.with_timeout(PATIENCE).tallies(timeline).await
-        };
-        let answers = join_all(self.hosts_that_are_up().into_iter().map(ask)).await;
-        let failure = answers.iter().find_map(|it| it.as_ref().err().map(Error::unavailable));
-        (answers.into_iter().flatten().flatten().collect(), failure)
     }
 
     /// Has hosts delete the tenant's cached pages.
@@ -437,7 +402,6 @@ mod tests {
             host: "host".parse().unwrap(),
             host_boot: BootId(7),
             is_for_a_run: false,
-            is_replica: false,
             timeline: TimelineRef { tenant: TenantId(1), id: TimelineId(1) },
             pin: None,
             created_at: Timestamp(0),

@@ -5,14 +5,13 @@ use std::sync::Arc;
 use silt_log_client::Acceptors;
 use silt_objects::{Objects, StagingFiles};
 use silt_page_client::Servers;
-use silt_wire::{Meter, Node};
+use silt_wire::Node;
 
 use crate::Options;
 use crate::admission::Admission;
 use crate::audit_log::AuditLog;
 use crate::background::{
-    Cleaner, GcSchedule, Healer, Inspector, Reclaimer, Rescuer, SplitSchedule, Splitter,
-    StorageLimits, Uploader, Worker,
+    Cleaner, GcSchedule, Healer, Inspector, Reclaimer, Rescuer, StorageLimits, Uploader, Worker,
 };
 use crate::bootstrap::Bootstrap;
 use crate::branches::{Announcements, Branches, Logins, Waker};
@@ -20,7 +19,6 @@ use crate::cluster::{Clocks, Marks, Memberships, Nodes, Shards};
 use crate::computes::Computes;
 use crate::history::History;
 use crate::migrations::VersionKeeper;
-use crate::reports::Reports;
 use crate::rollback::{AcceptorNames, CatalogRollbackGuard, DeletionGate, WalSearch, Witnesses};
 use crate::rows::Rows;
 use crate::server_logs::ServerLogs;
@@ -28,7 +26,6 @@ use crate::snapshots::SnapshotTaker;
 use crate::tenants::{EmptyImages, Tenants};
 use crate::tokens::Tokens;
 use crate::transfers::{Leases, Transfers};
-use crate::usage::Usage;
 
 /// All that requests and background work need. Nothing in it has to survive a restart.
 pub struct Controller {
@@ -38,8 +35,6 @@ pub struct Controller {
     pub tokens: Tokens,
     pub audit_log: AuditLog,
     pub server_logs: ServerLogs,
-    pub reports: Reports,
-    pub usage: Usage,
     pub marks: Marks,
     pub version: Arc<VersionKeeper>,
     pub nodes: Arc<Nodes>,
@@ -55,7 +50,6 @@ pub struct Controller {
     pub bootstrap: Arc<Bootstrap>,
     pub deletions: DeletionGate,
     pub uploader: Arc<Uploader>,
-    pub splitter: Arc<Splitter>,
     pub rescuer: Rescuer,
     pub open_requests: crate::http::OpenRequests,
     pub cleaner: Cleaner,
@@ -79,7 +73,6 @@ struct Shared {
     branches: Arc<Branches>,
     tenants: Arc<Tenants>,
     leases: Leases,
-    meter: Arc<Meter>,
 }
 
 /// A struct literal, in which the fields before the semicolon are clones of those of `$shared`.
@@ -123,11 +116,8 @@ impl Controller {
             options.default_postgres,
         ));
         let logins = Arc::new(shared.logins(&node, options));
+        let uploader = Arc::new(shared.uploader());
         let version = Arc::new(VersionKeeper::new(shared.rows.clone(), shared.objects.clone()));
-        let schedule = SplitSchedule { version: version.clone(), shard_size: options.shard_size };
-        let uploader = Arc::new(shared.uploader(schedule.clone()));
-        let splitter = Arc::new(shared.splitter(uploader.clone(), schedule));
-        let waker = shared.waker(&node, logins.clone(), version.clone());
         Self {
             admission: Admission::new(options.requests_max),
             tokens: Tokens {
@@ -138,19 +128,16 @@ impl Controller {
             audit_log: from_shared!(shared, AuditLog { rows, objects }),
             server_logs: from_shared!(shared, ServerLogs { rows, objects, computes }),
             version: version.clone(),
-            usage: shared.usage(&node, version.clone()),
             marks: Marks::new(shared.rows.clone()),
             empty_images: from_shared!(shared, EmptyImages { rows, objects; default_postgres: options.default_postgres, turn: Arc::default() }),
-            transfers: shared.transfers(options, version),
-            reports: from_shared!(shared, Reports { rows, objects, history, computes; waker: waker.clone() }),
-            waker,
+            transfers: shared.transfers(options, version.clone()),
+            waker: shared.waker(&node, logins.clone(), version),
             uploader: uploader.clone(),
             rescuer: from_shared!(shared, Rescuer { rows, nodes, memberships, shards, history, computes, branches, objects; uploader }),
             cleaner: shared.cleaner(),
-            inspector: shared.inspector(),
+            inspector: from_shared!(shared, Inspector { rows, shards, history, objects }),
             healer: from_shared!(shared, Healer { rows, nodes, shards, memberships, computes }),
-            worker: Arc::new(shared.worker(bootstrap.clone(), staging_files, splitter.clone())),
-            splitter,
+            worker: Arc::new(shared.worker(bootstrap.clone(), staging_files)),
             snapshot_taker: shared.snapshot_taker(bootstrap.clone(), options),
             rows: shared.rows,
             deletions: shared.deletions,
@@ -224,7 +211,6 @@ impl Shared {
             tenants: Arc::new(Tenants::new(rows.clone(), shards.clone(), branches.clone())),
             leases: Leases { rows: rows.clone(), deletions: deletions.clone() },
             deletions,
-            meter: Arc::default(),
             gc_schedule: GcSchedule { period_min: options.cleanup_period },
             rows,
             objects,
@@ -246,7 +232,7 @@ impl Shared {
         let secrets = node.secrets().clone();
         let announcements = Arc::new(Announcements::new(self.history.search.clone()));
         from_shared!(self, Waker {
-            nodes, memberships, shards, computes, branches, history, meter;
+            nodes, memberships, shards, computes, branches, history;
             rows: self.rows.speculative(), logins, secrets, announcements, version
         })
     }
@@ -256,39 +242,19 @@ impl Shared {
         from_shared!(self, Transfers { rows, objects, leases, history, branches, tenants; version, places, directories_max })
     }
 
-    fn uploader(&self, split_schedule: SplitSchedule) -> Uploader {
+    fn uploader(&self) -> Uploader {
         let places = Default::default();
-        from_shared!(self, Uploader { rows, shards, history, computes, objects, gc_schedule; split_schedule, places })
-    }
-
-    fn usage(&self, node: &Node, version: Arc<VersionKeeper>) -> Usage {
-        let (inspector, dialer) = (self.inspector(), node.dialer().clone());
-        from_shared!(self, Usage { rows, objects, deletions, nodes, meter; version, inspector, dialer })
-    }
-
-    fn inspector(&self) -> Inspector {
-        from_shared!(self, Inspector { rows, shards, history, objects })
-    }
-
-    fn splitter(&self, uploader: Arc<Uploader>, schedule: SplitSchedule) -> Splitter {
-        let (cleaner, inspector) = (self.cleaner(), self.inspector());
-        from_shared!(self, Splitter { rows, nodes, shards, history; uploader, cleaner, inspector, schedule })
+        from_shared!(self, Uploader { rows, shards, history, objects, gc_schedule; places })
     }
 
     fn cleaner(&self) -> Cleaner {
         from_shared!(self, Cleaner { rows, shards, history, computes, deletions, gc_schedule })
     }
 
-    fn worker(
-        &self,
-        bootstrap: Arc<Bootstrap>,
-        staging_files: StagingFiles,
-        splitter: Arc<Splitter>,
-    ) -> Worker {
+    fn worker(&self, bootstrap: Arc<Bootstrap>, staging_files: StagingFiles) -> Worker {
         from_shared!(self, Worker {
-            rows, nodes, tenants, branches, memberships, leases, meter;
+            rows, nodes, tenants, branches, memberships, leases;
             bootstrap,
-            splitter,
             cleaner: self.cleaner(),
             reclaimer: self.reclaimer(staging_files),
             storage_limits: from_shared!(self, StorageLimits { rows, history, computes, objects, gc_schedule }),

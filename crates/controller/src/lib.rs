@@ -10,9 +10,7 @@
 //! | `admission` | how many requests may run at once |
 //! | `tenants`, `branches`, `tokens` | what users create, wake and delete |
 //! | `audit_log` | who changed what, and when |
-//! | `reports` | what was done to a fork |
 //! | `server_logs` | the logs of a branch's Postgres |
-//! | `usage` | what tenants have used, by the hour |
 //! | `transfers` | imports and exports |
 //! | `computes` | stopping computes, and ending their leases |
 //! | `history` | lineages, heads, positions, pins |
@@ -42,7 +40,6 @@ mod legacy;
 mod metrics;
 mod migrations;
 mod options;
-mod reports;
 mod rollback;
 mod rows;
 mod server_logs;
@@ -53,7 +50,6 @@ mod tenants;
 mod tests;
 mod tokens;
 mod transfers;
-mod usage;
 
 use std::sync::Arc;
 
@@ -119,7 +115,6 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
             healer.keep_zones_apart().boxed_local(),
             controller.rescuer.keep_counting().boxed_local(),
             worker.run().boxed_local(),
-            controller.usage.run().boxed_local(),
             figures.boxed_local(),
         ]);
         loops.count().await;
@@ -140,7 +135,5 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
         error = controller.bootstrap.uphold(checked) => Err(error),
         () = silt_wire::http::serve(node.clone(), listener, tls, http::router(controller.clone())) => Ok(()),
         () = background => Ok(()),
-    }?;
-    controller.usage.save_last().await;
-    Ok(())
+    }
 }

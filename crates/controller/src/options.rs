@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use humantime::parse_duration;
-use silt_base::{Context, PostgresVersion, Result, Shard};
+use silt_base::{Context, PostgresVersion, Result};
 use silt_catalog::{Catalog, EtcdOptions, EtcdTls};
 use silt_postgres::directory::LOADED_DIRECTORIES_MAX;
 use silt_wire::security::PublicTlsOptions;
@@ -49,9 +49,6 @@ pub struct Options {
     /// An active shard of this size or more is also kept on the disk of a second page server
     #[arg(long, env = "SILT_STANDBY_FROM", default_value = "1GiB", value_parser = silt_base::parse_size)]
     pub standby_from: u64,
-    /// A tenant's shards are split once it stores more than this for each
-    #[arg(long, env = "SILT_SHARD_SIZE", default_value_t = Shard::BYTES_MAX, value_parser = silt_base::parse_size)]
-    pub shard_size: u64,
     /// The most requests in progress at once, each for tenants' tokens, for operators and for logins
     #[arg(long, env = "SILT_REQUESTS_MAX", default_value_t = 4096)]
     pub requests_max: usize,

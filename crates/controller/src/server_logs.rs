@@ -8,6 +8,7 @@ mod redaction;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::TryStreamExt;
 use futures::future::try_join_all;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -18,7 +19,6 @@ use silt_objects::{Objects, classify, delete_all, server_logs_prefix};
 use silt_wire::protocol::compute::ServerLog;
 
 use self::redaction::redact;
-pub use self::redaction::without_passwords;
 use crate::computes::Computes;
 use crate::rows::{Caller, Rows, Timeline, TimelineRef};
 
@@ -40,11 +40,6 @@ pub fn prefix(timeline: TimelineRef) -> Path {
     server_logs_prefix(timeline.tenant).join(timeline.id.to_string())
 }
 
-/// Whether objects may be put under the timeline's [`prefix`].
-pub async fn is_live(rows: &Rows, timeline: TimelineRef) -> Result<bool> {
-    Ok(rows.get(&Timeline::at(timeline)).await?.is_some_and(|row| !row.is_ended))
-}
-
 /// Paths sort by age.
 fn path(timeline: TimelineRef, log: &ServerLog) -> Path {
     prefix(timeline).join(format!("{:020}-{}", log.started_at, log.compute))
@@ -52,7 +47,7 @@ fn path(timeline: TimelineRef, log: &ServerLog) -> Path {
 
 impl ServerLogs {
     pub async fn save(&self, timeline: TimelineRef, mut log: ServerLog) -> Result<()> {
-        if !is_live(&self.rows, timeline).await? {
+        if !self.is_live(timeline).await? {
             return Ok(());
         }
         redact(&mut log);
@@ -60,7 +55,7 @@ impl ServerLogs {
         let bytes = serde_json::to_vec(&Stored::V1(log)).map_err(Error::internal)?;
         self.objects.put(&path, bytes.into()).await.map_err(classify)?;
         // A reclaim may have swept the folder meanwhile.
-        let kept = if is_live(&self.rows, timeline).await? { LOGS_KEPT } else { 0 };
+        let kept = if self.is_live(timeline).await? { LOGS_KEPT } else { 0 };
         let mut paths = self.list(timeline).await?;
         paths.truncate(paths.len().saturating_sub(kept));
         delete_all(&self.objects, paths).await
@@ -93,11 +88,13 @@ impl ServerLogs {
         Ok(silt_api::ServerLog { lines, is_partial })
     }
 
+    async fn is_live(&self, timeline: TimelineRef) -> Result<bool> {
+        Ok(self.rows.get(&Timeline::at(timeline)).await?.is_some_and(|row| !row.is_ended))
+    }
+
     async fn list(&self, timeline: TimelineRef) -> Result<Vec<Path>> {
-        // A folder within has the tallies.
-        let listing = self.objects.list_with_delimiter(Some(&prefix(timeline))).await;
-        let mut paths =
-            Vec::from_iter(listing.map_err(classify)?.objects.into_iter().map(|it| it.location));
+        let listing = self.objects.list(Some(&prefix(timeline))).map_ok(|object| object.location);
+        let mut paths: Vec<_> = listing.try_collect().await.map_err(classify)?;
         paths.sort_unstable();
         Ok(paths)
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use silt_api::{CleanupProgress, Timestamp};
-use silt_base::{Error, ErrorKind, Lsn, Result, Retention, TenantId, TimelineId, planted};
+use silt_base::{Error, ErrorKind, Lsn, Result, Retention, Shard, TenantId, TimelineId, planted};
 use silt_log_client::archive;
 use silt_postgres::tail;
 use silt_wire::protocol::pages::{self, Moment};
@@ -44,10 +44,10 @@ impl Cleaner {
     pub async fn clean_queued(&self, reference: TimelineRef) -> Result<()> {
         let Some(timeline) = self.rows.get(&Timeline::at(reference)).await? else { return Ok(()) };
         let horizon = self.clean(&timeline, false).await?.horizon;
-        let needed_from = self.history.uploads(&timeline).await?.archive_needed_from(&timeline);
+        let uploaded = self.history.uploads(&timeline).await?.everywhere();
         let objects = self.deletions.pass_for(&timeline).await?;
         // An upload that a page server made unasked has not discarded the log that it covers.
-        archive::discard_before(objects, reference.tenant, reference.id, needed_from).await?;
+        archive::discard_before(objects, reference.tenant, reference.id, uploaded).await?;
         let window = window(&self.rows, &timeline).await?;
         let plan = self.rows.transact(|transaction| async move {
             match transaction.get(&Uploads::at(reference.id)).await? {
@@ -95,7 +95,6 @@ impl Cleaner {
         let is_news = horizon > timeline.start && uploads.cleaned != summary || last_kept.is_some();
         if uploads.everywhere() > timeline.start && (is_news || is_forced) {
             self.apply(timeline, &retention, last_kept).await?;
-            self.collect_inherited(timeline).await?;
             self.history.log(timeline).discard_dates(&retention, objects).await?;
             let note = self.rows.transact(|transaction| async move {
                 if let Some(now) = transaction.get(&Uploads::at(timeline.id)).await? {
@@ -238,8 +237,7 @@ impl Cleaner {
                 .tenant_until_purged(&timeline.tenant)
                 .await?
                 .is_some_and(|it| it.owns_image);
-        let shards = self.shards.all(timeline.tenant.id).await?;
-        let cleanups = shards.into_iter().map(|shard| async move {
+        let cleanups = Shard::all(timeline.tenant.shard_count).map(|shard| async move {
             let call = |owner: pages::Client| async move {
                 let owner = owner.with_timeout(CALL_TIMEOUT);
                 if let Some(last_kept) = last_kept {
@@ -257,33 +255,12 @@ impl Cleaner {
         try_join_all(cleanups).await.map(drop)
     }
 
-    /// Deletes what the shards from before a split stored, and no present one needs.
-    pub async fn collect_inherited(&self, timeline: &Timeline) -> Result<()> {
-        let (tenant, id) = (timeline.tenant.id, timeline.id);
-        let (shards, objects) =
-            (self.shards.all(tenant).await?, self.deletions.pass_for(timeline).await?);
-        let count = shards[0].count;
-        if count == timeline.tenant.shard_count
-            || silt_layers::earlier_shards(objects, tenant, id, count).await?.is_empty()
-        {
-            return Ok(());
-        }
-        let ancestry = &self.history.ancestry(timeline).await?;
-        let reports = shards.into_iter().map(|shard| {
-            self.shards.ask_owner(tenant, shard, move |owner| async move {
-                owner.with_timeout(CALL_TIMEOUT).inherited(ancestry.subject(shard)).await
-            })
-        });
-        silt_layers::collect_inherited(objects, tenant, id, &try_join_all(reports).await?).await
-    }
-
     /// Of the cleanups that are under way on `timeline` and its ancestors, whoever began them.
     pub async fn progress(&self, timeline: &Timeline) -> Result<CleanupProgress> {
-        let (mut sum, shards) =
-            (CleanupProgress::default(), self.shards.all(timeline.tenant.id).await?);
+        let mut sum = CleanupProgress::default();
         for timeline in self.history.ancestry(timeline).await?.timelines() {
             let ancestry = &self.history.ancestry(timeline).await?;
-            let answers = shards.iter().copied().map(|shard| {
+            let answers = Shard::all(timeline.tenant.shard_count).map(|shard| {
                 self.shards.ask_owner(timeline.tenant.id, shard, move |owner| async move {
                     owner.cleanup_progress(ancestry.subject(shard)).await
                 })

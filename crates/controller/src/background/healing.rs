@@ -115,10 +115,7 @@ impl Healer {
         for &(tenant, shard) in &kept {
             let node = server.row.name;
             tracing::warn!(%node, %tenant, %shard, "a drain waits for the upload of a last copy");
-            // After a split it is the new shards' uploads that the old one waits for.
-            if self.shards.all(tenant).await?.contains(&shard) {
-                self.shards.give_to(tenant, shard, node).await?;
-            }
+            self.shards.give_to(tenant, shard, node).await?;
         }
         let kept = &kept;
         let drain = |owned: Owned| async move {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use silt_api::{Page, Scrub, Storage};
-use silt_base::{Error, ErrorKind, Key, Lsn, Result, Shard, TenantId};
+use silt_base::{Error, ErrorKind, Key, Lsn, Result, Shard};
 use silt_log_client::scrub::{Check, FOLDERS};
 use silt_objects::{
     Objects, classify, first_members_path, image_prefix, later_members_prefix, tenant_prefix,
@@ -35,12 +35,11 @@ pub struct Inspector {
 impl Inspector {
     pub async fn page(&self, point: &Point, key: Key) -> Result<Page> {
         let (tenant, lsn) = (&point.timeline.tenant, point.position);
-        let pick = |count| Shard::of(key, count);
+        let shard = Shard::of(key, tenant.shard_count);
         let ancestry = &self.history.ancestry(&point.timeline).await?;
-        let read =
-            self.shards.ask_any(tenant.id, pick, READ_HEAD_START, |server, shard| async move {
-                server.read(ancestry.subject(shard), lsn, vec![key], false).await
-            });
+        let read = self.shards.ask_any(tenant.id, shard, READ_HEAD_START, |server| async move {
+            server.read(ancestry.subject(shard), lsn, vec![key], false).await
+        });
         let page = read.await?.pages.pop().ok_or_else(|| Error::internal("an empty answer"))?;
         let key = silt_postgres::key::describe(key);
         let absent = || Error::not_found(format_args!("there is no page {key} at {lsn}"));
@@ -58,20 +57,16 @@ impl Inspector {
         Ok(total)
     }
 
-    /// Like [`Self::storage`]. Of a tenant that has no timeline left, an import's image is left out.
-    pub async fn stored_bytes(&self, id: TenantId) -> Result<u64> {
-        if let Some(timeline) = self.rows.first(&Timeline::of(id)).await?
-            && let Some(tenant) = self.rows.tenant_until_purged(&timeline.tenant).await?
-        {
-            return Ok(self.storage(&tenant).await?.bytes);
-        }
-        Ok(add_size(&self.objects, &tenant_prefix(id), Storage::default()).await?.bytes)
-    }
-
     pub async fn scrub(&self, tenant: &Tenant) -> Result<Scrub> {
         let mut total = Scrub::default();
         let image = silt_layers::scrub_image(&self.objects, tenant.facts.image).await;
-        add(&mut total, "the image", as_report(image.map(report_of))?);
+        let image = image.map(|found| ScrubReport {
+            objects: found.layers,
+            bytes: found.bytes,
+            problems: found.problems,
+            reaches: found.reaches,
+        });
+        add(&mut total, "the image", as_report(image)?);
 
         // A restored catalog does not know of all uploads.
         let folders = self.objects.list_with_delimiter(Some(&tenant_prefix(tenant.facts.id))).await;
@@ -89,8 +84,8 @@ impl Inspector {
         while let Some((timeline, log, reports)) = scrubs.try_next().await? {
             total.timelines += 1;
             add(&mut total, &format!("timeline {timeline}"), log);
-            for (part, report) in reports {
-                add(&mut total, &format!("timeline {timeline}, {part}"), report);
+            for (number, report) in reports.into_iter().enumerate() {
+                add(&mut total, &format!("timeline {timeline}, shard {number}"), report);
             }
         }
         Ok(total)
@@ -131,32 +126,18 @@ impl Inspector {
         &self,
         timeline: &Timeline,
         has_objects: bool,
-    ) -> Result<Vec<(String, ScrubReport)>> {
+    ) -> Result<Vec<ScrubReport>> {
         let uploads = self.history.uploads(timeline).await?;
         if !has_objects && uploads.shards.iter().all(|uploaded| *uploaded == timeline.start)
             || self.is_on_its_way_out(timeline).await?
         {
             return Ok(Vec::new());
         }
-        let (tenant, uploads) = (timeline.tenant.id, &uploads);
-        let shards = self.shards.all(tenant).await?;
-        let scrubs = shards.iter().map(|&shard| async move {
-            let report = as_report(self.scrub_shard(timeline, shard, uploads.of(shard)).await)?;
-            Result::<_>::Ok((format!("shard {}", shard.number), report))
+        let shards = Shard::all(timeline.tenant.shard_count).zip(uploads.shards);
+        let scrubs = shards.map(|(shard, confirmed)| async move {
+            as_report(self.scrub_shard(timeline, shard, confirmed).await)
         });
-        let mut reports = futures::future::try_join_all(Vec::from_iter(scrubs)).await?;
-        let count = shards[0].count;
-        if count > timeline.tenant.shard_count {
-            let found =
-                silt_layers::scrub_inherited(&self.objects, tenant, timeline.id, count).await;
-            reports.push(("from before a split".into(), as_report(found.map(report_of))?));
-        }
-        // An old shard's objects are deleted in time.
-        if reports.iter().any(|(_, it)| !it.problems.is_empty())
-            && self.shards.all(tenant).await? != shards
-        {
-            return Err(Error::unavailable("the tenant was split during the scrub"));
-        }
+        let reports = futures::future::try_join_all(scrubs).await?;
         Ok(if self.is_on_its_way_out(timeline).await? { Vec::new() } else { reports })
     }
 
@@ -174,25 +155,16 @@ impl Inspector {
         confirmed: Lsn,
     ) -> Result<ScrubReport> {
         let ancestry = &self.history.ancestry(timeline).await?;
-        let scrub = self.shards.ask_any(
-            timeline.tenant.id,
-            |_| shard,
-            LONG_CALL,
-            |server, _| async move {
+        let scrub =
+            self.shards.ask_any(timeline.tenant.id, shard, LONG_CALL, |server| async move {
                 server.with_timeout(LONG_CALL).scrub(ancestry.subject(shard)).await
-            },
-        );
+            });
         let mut report = scrub.await?;
         if confirmed > report.reaches.max(timeline.start) {
             report.problems.push(format!("the manifest that reaches {confirmed} is missing"));
         }
         Ok(report)
     }
-}
-
-fn report_of(found: silt_layers::Scrub) -> ScrubReport {
-    let silt_layers::Scrub { layers, bytes, problems, reaches } = found;
-    ScrubReport { objects: layers, bytes, problems, reaches }
 }
 
 /// What is missing or damaged is a finding. Any other failure is the scrub's own.

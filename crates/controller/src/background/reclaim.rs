@@ -15,8 +15,7 @@ use silt_layers::TimelineName;
 use silt_objects::{
     Objects, READ_PROFILES, StagingFiles, classify, first_members_path, first_members_prefix,
     later_members_of_tenant, later_members_prefix, owner_of_read_profile, read_profile_prefix,
-    read_profiles_of_tenant, server_logs_prefix, shard_counts_prefix, tenant_prefix,
-    timeline_prefix, usage_prefix,
+    read_profiles_of_tenant, server_logs_prefix, tenant_prefix, timeline_prefix,
 };
 
 use super::GcSchedule;
@@ -133,7 +132,6 @@ impl Reclaimer {
         self.delete_objects(objects, &read_profiles_of_tenant(id)).await?;
         self.delete_objects(objects, &first_members_prefix(id)).await?;
         self.delete_objects(objects, &later_members_of_tenant(id)).await?;
-        self.delete_objects(objects, &shard_counts_prefix(id)).await?;
         if tenant.owns_image {
             silt_layers::delete_image(objects, tenant.facts.image).await?;
         }
@@ -142,9 +140,7 @@ impl Reclaimer {
             transaction.delete(ClockUncertainties::at(Some(id)));
             Ok(())
         });
-        remove.await?;
-        // Whoever records usage after this finds the owners gone, and deletes it again.
-        self.delete_objects(objects, &usage_prefix(id)).await
+        remove.await
     }
 
     /// Deletes the overflow of timelines that are gone. A page server overflows when it is cut off
@@ -202,11 +198,10 @@ impl Reclaimer {
 
     /// Manifests must go before their layers, or work that is still under way would report damage.
     async fn delete_uploads(&self, objects: &Objects, timeline: &Timeline) -> Result<()> {
-        let Some(uploads) = self.rows.get(&Uploads::at(timeline.id)).await? else { return Ok(()) };
-        // The shards of a split list their predecessors' layers.
-        let count = uploads.shards.len() as u8;
-        let earlier = Shard::all_before(count).filter(|it| it.count >= timeline.tenant.shard_count);
-        for shard in Vec::from_iter(Shard::all(count).chain(earlier)) {
+        if self.rows.get(&Uploads::at(timeline.id)).await?.is_none() {
+            return Ok(());
+        }
+        for shard in Shard::all(timeline.tenant.shard_count) {
             let name = TimelineName { tenant: timeline.tenant.id, timeline: timeline.id, shard };
             silt_layers::delete_timeline(objects, name).await?;
         }
@@ -251,7 +246,7 @@ impl Reclaimer {
     /// Clears up after uploads that were killed, in timelines that live on.
     pub async fn collect_staging_files(&self) {
         loop {
-            for prefix in ["images", "tenants", "server-logs", "usage"] {
+            for prefix in ["images", "tenants", "server-logs"] {
                 if let Err(error) =
                     self.staging_files.collect(&prefix.into(), STAGING_FILE_AGE).await
                 {

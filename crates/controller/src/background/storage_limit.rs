@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_api::Timestamp;
-use silt_base::{Lsn, Result, TimelineId};
-use silt_layers::bytes_stored_for;
+use silt_base::{ErrorKind, Lsn, Result, Shard, TimelineId};
+use silt_layers::{TimelineName, bytes_stored_for};
 use silt_objects::{Objects, classify, tenant_prefix};
 
 use super::GcSchedule;
@@ -27,7 +27,7 @@ const CHECKS_PER_LIMIT: f64 = 64.0;
 /// Layers that production reads only in part are sampled this often for each limit of their size.
 const SAMPLES_PER_LIMIT: u64 = 64;
 const STOPS_AT_ONCE: usize = 16;
-const TIMELINES_AT_ONCE: usize = 8;
+const MANIFESTS_AT_ONCE: usize = 16;
 /// A slower stop goes on by itself, and must not spare the tenant's other branches.
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -62,7 +62,7 @@ impl StorageLimits {
         let sizes = self.objects.list(Some(&tenant_prefix(facts.id))).map_err(classify);
         let bytes =
             sizes.try_fold(0, |sum, object| std::future::ready(Ok(sum + object.size))).await?;
-        let overuse = if bytes < limit { Overuse::None } else { self.blame(tenant, limit).await? };
+        let overuse = if bytes < limit { Overuse::None } else { self.blame(facts, limit).await? };
         let is_far_over = bytes / LIMITS_KEPT_MAX >= limit;
         let record = self.rows.transact(|transaction| async move {
             let mut now = tenant.check_alive(&transaction).await?;
@@ -101,8 +101,7 @@ impl StorageLimits {
     }
 
     /// For a tenant that has reached its `limit`.
-    async fn blame(&self, tenant: &Tenant, limit: u64) -> Result<Overuse> {
-        let facts = &tenant.facts;
+    async fn blame(&self, facts: &TenantFacts, limit: u64) -> Result<Overuse> {
         let deleted = self.rows.scan(DeletedBranch::starting(facts.id, ""));
         let named = self.rows.scan(Branch::of(facts.id)).map_ok(|it| (it.is_production(), it));
         let mut branches = named.chain(deleted.map_ok(|it| (false, it.branch)));
@@ -118,10 +117,9 @@ impl StorageLimits {
                 }
             }
         }
-        let is_to_blame = self.bytes_read_at(tenant, &present, limit).await? >= limit
+        let is_to_blame = self.bytes_read_at(facts, &present, limit).await? >= limit
             || with_former != present
-                && self.bytes_read_at(tenant, &with_former, limit).await? / LIMITS_KEPT_MAX
-                    >= limit;
+                && self.bytes_read_at(facts, &with_former, limit).await? / LIMITS_KEPT_MAX >= limit;
         Ok(if is_to_blame { Overuse::ByProduction } else { Overuse::ByForks })
     }
 
@@ -135,13 +133,29 @@ impl StorageLimits {
     }
 
     /// Goes by manifests. In a listing, a merge under way doubles what is kept for forks too.
-    async fn bytes_read_at(&self, tenant: &Tenant, all: &Positions, limit: u64) -> Result<u64> {
-        let (count, sampled_every) = (tenant.shard_count(), limit / SAMPLES_PER_LIMIT);
-        let shares = Vec::from_iter(all.iter().map(|(&timeline, positions)| {
-            let name = (tenant.facts.id, timeline);
-            bytes_stored_for(&self.objects, name, count, positions, sampled_every)
-        }));
-        let shares = stream::iter(shares).buffer_unordered(TIMELINES_AT_ONCE);
-        shares.try_fold(0, |sum, bytes| std::future::ready(Ok(sum + bytes))).await
+    async fn bytes_read_at(&self, facts: &TenantFacts, all: &Positions, limit: u64) -> Result<u64> {
+        let mut shares = Vec::new();
+        for (&timeline, positions) in all {
+            for shard in Shard::all(facts.shard_count) {
+                let name = TimelineName { tenant: facts.id, timeline, shard };
+                shares.push(bytes_stored_for(
+                    &self.objects,
+                    name,
+                    positions,
+                    limit / SAMPLES_PER_LIMIT,
+                ));
+            }
+        }
+        let (mut shares, mut bytes) = (stream::iter(shares).buffer_unordered(MANIFESTS_AT_ONCE), 0);
+        while let Some(share) = shares.next().await {
+            match share {
+                // Forks must stop all the same.
+                Err(error) if error.kind() == ErrorKind::Damaged => {
+                    tracing::warn!(%error, "a shard does not count against its storage limit");
+                }
+                share => bytes += share?,
+            }
+        }
+        Ok(bytes)
     }
 }

@@ -74,7 +74,7 @@ mod tests {
         let (store, image) = (Arc::new(InMemory::new()), ImageId(1));
         let tuning = Tuning { block_bytes: 1, layer_bytes: 1, ..Tuning::default() };
         let mut writer =
-            ImageWriter::with_tuning(store.clone(), image, ClusterVersion::PRIMARIES, tuning);
+            ImageWriter::with_tuning(store.clone(), image, ClusterVersion::CHECKED_STATE, tuning);
         for block in 0..15_000 {
             writer.put(Key { block, ..Key::MIN }, b"page").await.unwrap();
         }

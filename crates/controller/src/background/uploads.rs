@@ -11,12 +11,11 @@ use silt_api::Timestamp;
 use silt_base::{Error, FairShare, Generation, Lsn, NodeName, Place, Result, Shard, TenantId};
 use silt_log_client::archive;
 use silt_objects::Objects;
-use silt_wire::protocol::control::{LogAdvice, LogReport, Upload};
+use silt_wire::protocol::control::{LogAdvice, LogReport};
 
 use super::storage_limit::is_check_due;
-use super::{GcSchedule, LONG_CALL, Running, SplitSchedule, within};
+use super::{GcSchedule, LONG_CALL, Running, within};
 use crate::cluster::Shards;
-use crate::computes::Computes;
 use crate::history::{History, window};
 use crate::rows::{
     Announcement, DeletionHold, Key, LostEdition, Owners, Rows, Tenant, Timeline, TimelineRef,
@@ -68,10 +67,8 @@ pub struct Uploader {
     pub rows: Rows,
     pub shards: Arc<Shards>,
     pub history: Arc<History>,
-    pub computes: Arc<Computes>,
     pub objects: Objects,
     pub gc_schedule: GcSchedule,
-    pub split_schedule: SplitSchedule,
     pub places: Places,
 }
 
@@ -83,17 +80,11 @@ impl Uploader {
         let Some((timeline, membership)) = timeline.zip(membership) else {
             return Ok(LogAdvice::Unknown);
         };
-        let start = timeline.start;
-        let uploads = self.history.uploads(&timeline).await?;
-        let (mut uploaded, needed_from) =
-            (uploads.everywhere(), uploads.needed_by_slots(&timeline));
+        let uploaded = self.history.uploads(&timeline).await?.everywhere();
         if report.wants_upload && report.flushed > uploaded {
             self.upload_in_background(timeline, report.committed);
         }
-        if uploaded > report.trimmed.max(start) {
-            uploaded = uploaded.min(self.computes.wal_needed_by_replica(reference.id).await?);
-        }
-        Ok(LogAdvice::Keep { uploaded, membership, needed_from })
+        Ok(LogAdvice::Keep { uploaded, membership })
     }
 
     fn upload_in_background(self: &Arc<Self>, timeline: Timeline, committed: Lsn) {
@@ -137,8 +128,8 @@ impl Uploader {
             return Ok(before.everywhere());
         }
         let ancestry = &self.history.ancestry(timeline).await?;
-        let shards = self.shards.all(tenant).await?;
-        let behind = shards.into_iter().filter(|shard| before.of(*shard) < through);
+        let shards = Shard::all(timeline.tenant.shard_count);
+        let behind = shards.filter(|shard| before.shards[usize::from(shard.number)] < through);
         let uploads = behind.map(|shard| {
             let place = places.get(usize::from(shard.number)).cloned();
             self.shards.ask_owner(tenant, shard, move |owner| async move {
@@ -150,10 +141,9 @@ impl Uploader {
         drop(places);
         // One shard's failure must not cut short the wait for the others, or they are asked twice.
         futures::future::join_all(uploads).await.into_iter().try_for_each(|done| done.map(drop))?;
-        let uploads = self.history.uploads(timeline).await?;
-        let needed_from = uploads.archive_needed_from(timeline);
-        archive::discard_before(&self.objects, tenant, timeline.id, needed_from).await?;
-        Ok(uploads.everywhere())
+        let uploaded = self.history.uploads(timeline).await?.everywhere();
+        archive::discard_before(&self.objects, tenant, timeline.id, uploaded).await?;
+        Ok(uploaded)
     }
 
     /// Records an upload, in the transaction that finds its generation to be the newest. Returns
@@ -165,9 +155,8 @@ impl Uploader {
         reference: TimelineRef,
         shard: Shard,
         generation: Generation,
-        upload: impl Into<Upload>,
+        uploaded: Lsn,
     ) -> Result<Lsn> {
-        let Upload { reaches: uploaded, wal_needed_from, .. } = upload.into();
         let turn = &self.places.confirming[reference.id.0 as usize % CONFIRMATION_TURNS];
         let _turn = OptionFuture::from((uploaded > Lsn::ZERO).then(|| turn.lock())).await;
         let confirm = self.rows.transact(|transaction| async move {
@@ -202,13 +191,9 @@ impl Uploader {
             };
             let mut uploads = stored.unwrap_or_else(|| Uploads::none(&timeline));
             uploads.aged = uploads.aged.or(Some(uploads.latest()));
-            uploads.split(shard.count);
             let furthest = &mut uploads.shards[usize::from(shard.number)];
             if uploaded > *furthest {
                 *furthest = uploaded;
-                if shard.number == 0 {
-                    uploads.wal_needed_from = wal_needed_from;
-                }
                 uploads.advanced_at =
                     Timestamp::now().max(self.history.clocks.correction().unwrap_or_default());
                 transaction.put(&uploads);
@@ -227,15 +212,10 @@ impl Uploader {
         if bytes > 0
             && let Some(timeline) = self.rows.get(&Timeline::at(reference)).await?
             && let Some(tenant) = self.rows.get(&Tenant::at(&timeline.tenant.name)).await?
+            && is_check_due(&tenant, bytes)
         {
-            let for_shards = self.split_schedule.is_check_due(&tenant, bytes);
-            let for_limit =
-                is_check_due(&tenant, bytes).then_some(Work::CheckStorage(tenant.facts));
-            for check in
-                for_limit.into_iter().chain(for_shards.then_some(Work::CheckShards(reference)))
-            {
-                self.rows.write(|transaction| transaction.put(&check.now())).await?;
-            }
+            let check = Work::CheckStorage(tenant.facts).now();
+            self.rows.write(|transaction| transaction.put(&check)).await?;
         }
         Ok(())
     }

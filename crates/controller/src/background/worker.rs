@@ -8,16 +8,14 @@ use futures::{StreamExt, TryStreamExt};
 use silt_api::Timestamp;
 use silt_base::Result;
 use silt_catalog::at_leisure;
-use silt_wire::Meter;
 
-use super::{Cleaner, LONG_CALL, Reclaimer, Running, Splitter, StorageLimits, queue, within};
+use super::{Cleaner, LONG_CALL, Reclaimer, Running, StorageLimits, queue, within};
 use crate::audit_log::{ARCHIVE_AFTER, AuditLog};
 use crate::bootstrap::Bootstrap;
 use crate::branches::Branches;
 use crate::cluster::{Memberships, Nodes};
 use crate::rows::{Group, Key, Lane, RECEIPTS_KEPT_FOR, Receipt, Row, Rows, Task, Work};
 use crate::tenants::Tenants;
-use crate::tokens;
 use crate::transfers::Leases;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -49,9 +47,7 @@ pub struct Worker {
     pub leases: Leases,
     pub reclaimer: Reclaimer,
     pub storage_limits: StorageLimits,
-    pub splitter: Arc<Splitter>,
     pub audit_log: AuditLog,
-    pub meter: Arc<Meter>,
 }
 
 impl Worker {
@@ -104,9 +100,6 @@ impl Worker {
         if queue::attempt(&self.rows, &task, perform).await.is_err() {
             tokio::time::sleep(queue::RETRY_PAUSE_MIN).await;
         }
-        if let Some(tenant) = task.work.tenant().filter(|_| task.work.may_free_space()) {
-            self.meter.touch(tenant);
-        }
     }
 
     async fn perform(&self, work: &Work) -> Result<()> {
@@ -124,9 +117,6 @@ impl Worker {
             Work::TellProtection { tenant, branch } => {
                 self.branches.tell_protection(*tenant, branch).await
             }
-            Work::TellOptions(tenant, branch) => {
-                self.branches.tell_options(tenant, branch.as_deref()).await
-            }
             Work::FinishMove(timeline) => self.memberships.finish_move(*timeline).await,
             Work::ReclaimTenant(tenant) => self.reclaimer.reclaim_tenant(tenant).await,
             Work::Reclaim(timeline) => self.reclaimer.reclaim(*timeline).await,
@@ -138,12 +128,6 @@ impl Worker {
                 self.branches.purge_if_due(*tenant, branch, *id).await
             }
             Work::PurgeTenant(facts) => self.tenants.purge(facts).await,
-            Work::ForgetToken(id) => tokens::forget_if_expired(&self.rows, *id).await,
-            Work::CheckShards(timeline) => Box::pin(self.splitter.split_if_grown(*timeline)).await,
-            Work::FinishSplit(tenant) => {
-                let finished = Box::pin(self.splitter.finish(*tenant)).await;
-                finished.inspect(|()| tracing::info!(%tenant, "finished a split"))
-            }
             Work::CheckStorage(facts) => self.storage_limits.check(facts).await,
         }
     }

@@ -6,7 +6,6 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use silt_api::FIRST_BRANCH;
 use silt_base::{Error, NodeName, Result};
 use silt_wire::protocol::control::{Login, Password};
-use silt_wire::security::Salting;
 use silt_wire::{ComputeMode, Node, Role};
 
 use crate::cluster::{Nodes, hosts};
@@ -43,7 +42,7 @@ impl LoginPolicy {
         let is_present_main = branch.name == FIRST_BRANCH
             && (branch.parent.is_none() || branch.has_superuser)
             && branch.rewinds == branch.rescues
-            && mode.read_only_at().is_none();
+            && mode == ComputeMode::Writer;
         let has_superuser = branch.grants_superuser();
         let is_app_ordinary =
             !is_present_main && !has_superuser && tenant.policy.sanitized != Sanitized::Never;
@@ -62,27 +61,17 @@ impl Logins {
     /// The admin role has a password of its own. Every other role has the branch's.
     ///
     /// Each position has another two, which open nothing else. They go with the timeline, because
-    /// after a reset or a restore the same position can hold other data. So has the replica, but those
-    /// last as long as the branch's own.
+    /// after a reset or a restore the same position can hold other data.
     pub fn password(&self, branch: &Branch, role: &str, mode: ComputeMode) -> Result<Password> {
         let kind = if role == Login::ADMIN_ROLE { Login::ADMIN_ROLE } else { Login::OWNER_ROLE };
         let timeline = branch.origin_of(branch.timeline);
         let view = match mode {
             ComputeMode::Writer => String::new(),
             ComputeMode::ReadAt(at) => format!("/{timeline}/{at}"),
-            ComputeMode::Replica => "/replica".into(),
         };
         let purpose = format!("password/{kind}/{:032x}{view}", branch.salt);
         let secret = self.node.secrets().derive(purpose.as_bytes())?;
         Ok(Password(hex::encode(&secret[..PASSWORD_BYTES])))
-    }
-
-    /// For a role that has no password of its own. It is like a real one, so that a stranger cannot
-    /// tell from it which roles and branches exist.
-    pub fn made_up_salting(&self, Login { role, tenant, branch, .. }: &Login) -> Result<Salting> {
-        let purpose = format!("salt/{tenant:?}/{branch:?}/{role:?}");
-        let secret = self.node.secrets().derive(purpose.as_bytes())?;
-        Ok(Salting::new(*secret.first_chunk().expect("a secret is longer")))
     }
 
     pub fn url(
@@ -104,29 +93,13 @@ impl Logins {
         role: &str,
         mode: ComputeMode,
     ) -> Result<String> {
-        self.url_of(host, tenant, branch, &login_to(tenant, branch, role, mode))
-    }
-
-    /// The URL of the branch's replica.
-    pub fn replica_url(
-        &self,
-        tenant: &Tenant,
-        branch: &Branch,
-        role: &str,
-        accepts_staleness: bool,
-    ) -> Result<String> {
-        let login = login_to(tenant, branch, role, ComputeMode::Replica);
-        self.url_of(None, tenant, branch, &Login { accepts_staleness, ..login })
-    }
-
-    fn url_of(
-        &self,
-        host: Option<NodeName>,
-        tenant: &Tenant,
-        branch: &Branch,
-        login: &Login,
-    ) -> Result<String> {
-        let Password(password) = self.password(branch, &login.role, login.mode)?;
+        let login = Login {
+            role: role.into(),
+            tenant: tenant.facts.name.clone(),
+            branch: branch.name.clone(),
+            mode,
+        };
+        let Password(password) = self.password(branch, role, mode)?;
         let (gateways, database) =
             (self.gateways(branch, host)?, utf8_percent_encode(&tenant.database, ESCAPED));
         let tls = self.node.tls().map(|_| TLS_SETTINGS);
@@ -162,12 +135,6 @@ impl Logins {
         let list = list.filter(|list| !list.is_empty());
         list.ok_or_else(|| Error::unavailable("no gateway has joined the cluster yet"))
     }
-}
-
-/// As `role` to `branch`.
-pub fn login_to(tenant: &Tenant, branch: &Branch, role: &str, mode: ComputeMode) -> Login {
-    let (tenant, branch) = (tenant.facts.name.clone(), branch.name.clone());
-    Login { role: role.into(), tenant, branch, mode, accepts_staleness: false }
 }
 
 /// Every host keeps its port, even the default one. For a host without, some drivers take `PGPORT`.

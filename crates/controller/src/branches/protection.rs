@@ -72,7 +72,7 @@ impl Branches {
     }
 
     /// Applies `change`, which returns the detail for the audit log, to a branch's row, and queues `task`.
-    pub(super) async fn update(
+    async fn update(
         &self,
         path: BranchPath<'_>,
         request: RequestId,

@@ -120,7 +120,6 @@ impl Branches {
             let receipt = Receipt::about(request, branch.id);
             // Tokens for `branch` may follow only what is masked, and has nothing of the tenant's past.
             let keeps_tokens = wanted.masked && other.safeguards.is_staging;
-            let branch = branch.taking_roles_of(&other);
             record(&transaction, if keeps_tokens { branch } else { branch.rewound() }, change);
             if other.safeguards.is_staging {
                 check_unprotected(with, &other, "deleted")?;

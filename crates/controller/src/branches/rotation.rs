@@ -4,7 +4,6 @@
 //! remembers an old password while controllers are down.
 
 use futures::future::join_all;
-use silt_api::{FIRST_BRANCH, RotatePassword};
 use silt_base::{ComputeId, Error, Result};
 
 use super::{BranchPath, Branches};
@@ -16,7 +15,6 @@ impl Branches {
     pub async fn rotate_passwords(
         &self,
         path: BranchPath<'_>,
-        RotatePassword { keep_roles }: RotatePassword,
         request: RequestId,
     ) -> Result<Branch> {
         let rotate = self.rows.transact(|transaction| async move {
@@ -34,7 +32,6 @@ impl Branches {
             let old = Vec::from_iter(slots.iter().flat_map(Slot::computes).map(|it| it.id));
             let task = Work::EndSessions(branch.timeline_ref(), old.clone()).backstop();
             transaction.put(&task);
-            let branch = if keep_roles { branch } else { branch.with_new_epoch() };
             let mut branch = Branch { salt: rand::random(), ..branch };
             // A maker that cannot fetch the new password has no more to do with the branch.
             if let Some(maker) = branch.safeguards.made_by
@@ -49,9 +46,7 @@ impl Branches {
             let made = Some(old.iter().map(|id| format!("{id} ")).collect());
             transaction.put(&Receipt { made, ..Receipt::new(request) });
             transaction.put(&Receipt::annex(request, branch.id));
-            path.audit(request, "branch.rotate-password")
-                .with_detail(if keep_roles { "keeping roles' passwords" } else { "" })
-                .record(&transaction);
+            path.audit(request, "branch.rotate-password").record(&transaction);
             Ok((branch, old, Some(task)))
         });
         let (branch, old, task) = rotate.await?;
@@ -63,11 +58,7 @@ impl Branches {
         if let Some(timeline) = self.rows.get(&Timeline::at(branch.timeline_ref())).await? {
             self.computes.end_lost_readers(&timeline, &format!("{path} {DONE}")).await?;
         }
-        self.end_stray_readers(path, DONE).await?;
-        if branch.name == FIRST_BRANCH {
-            self.forget_imported_passwords(branch.tenant, Some(&branch)).await?;
-        }
-        Ok(branch)
+        self.end_stray_readers(path, DONE).await.map(|()| branch)
     }
 
     /// Stops the `old` computes and fences every writer from before them, but spares later ones.

@@ -22,7 +22,6 @@ mod residency;
 pub mod roster;
 mod shards;
 mod skew;
-mod splits;
 mod stand_ins;
 
 pub use clocks::Clocks;

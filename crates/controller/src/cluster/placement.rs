@@ -220,16 +220,6 @@ pub fn successor(
     standby.filter(is_fit).or_else(|| owner(roster, &siblings))
 }
 
-/// The owners after a split into `count` shards. Each of the `present` keeps the shard with its
-/// number, since it has those layers on its disk.
-pub fn owners_after_split(roster: &Roster, present: &[NodeName], count: u8) -> Vec<NodeName> {
-    let mut owners = present.to_vec();
-    for predecessor in present.iter().cycle().take(usize::from(count) - present.len()) {
-        owners.push(owner(roster, &owners).unwrap_or(*predecessor));
-    }
-    owners
-}
-
 /// Where a shard would go to even out load. It goes only to a server that joined after it was
 /// last placed, so a busy tenant cannot swing back and forth between two.
 pub fn reliever(roster: &Roster, current: Owner, siblings: &[NodeName]) -> Option<NodeName> {

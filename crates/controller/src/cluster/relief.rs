@@ -81,8 +81,8 @@ impl Shards {
         from: Owner,
         node: NodeName,
     ) -> Result<()> {
-        let mover = |roster: &Roster, number: usize, owner: Owner, all: &[NodeName]| {
-            let is_meant = (number, all.len()) == (shard.number.into(), shard.count.into())
+        let mover = |roster: &Roster, number: usize, owner: Owner, _: &[NodeName]| {
+            let is_meant = number == usize::from(shard.number)
                 && (owner.node, owner.since) == (from.node, from.since);
             (is_meant && roster.get(node).is_some_and(Known::takes_work)).then_some(node)
         };

@@ -64,8 +64,8 @@ impl Residency {
         at: Lsn,
         standby_interval: Duration,
     ) -> Result<()> {
-        let shards = Shard::all(routes.len() as u8).zip(routes).map(|(shard, route)| async move {
-            let held = self.warm_on(route[0], lineage, shard, at).await?;
+        let shards = Shard::all(lineage.shard_count).zip(routes).map(|(shard, route)| async move {
+            let held = self.warm_on(route[0], lineage, shard.number, at).await?;
             let Some(&standby) = route.get(1).filter(|_| held.bytes >= self.standby_from) else {
                 return Ok(());
             };
@@ -113,19 +113,9 @@ impl Residency {
         if !copy.is_resident || copy.bytes_on_disk < copy.bytes - copy.bytes / MISSING_DIVISOR {
             return Ok(false);
         }
-        self.follow(node, fork, shard, fork.timeline.start).await
-    }
-
-    /// Has `node` ingest the WAL as a reader. Says whether it soon gets as far as `at`.
-    pub async fn follow(
-        &self,
-        node: NodeName,
-        lineage: &Arc<Lineage>,
-        shard: Shard,
-        at: Lsn,
-    ) -> Result<bool> {
-        let subject = Subject::new(Some(lineage.clone()), lineage.shard_count, shard);
-        Ok(self.server(node, OPEN_TIMEOUT).ingest(subject, at, CATCH_UP_TIMEOUT).await? >= at)
+        let subject = Subject { lineage: Some(fork.clone()), shard: shard.number };
+        let (server, at) = (self.server(node, OPEN_TIMEOUT), fork.timeline.start);
+        Ok(server.ingest(subject, at, CATCH_UP_TIMEOUT).await? >= at)
     }
 
     /// Has `node` open what is read at `at`, and begin to download it.
@@ -133,10 +123,10 @@ impl Residency {
         &self,
         node: NodeName,
         lineage: &Arc<Lineage>,
-        shard: Shard,
+        shard: u8,
         at: Lsn,
     ) -> Result<ShardResidency> {
-        let subject = Subject::new(Some(lineage.clone()), lineage.shard_count, shard);
+        let subject = Subject { lineage: Some(lineage.clone()), shard };
         self.server(node, OPEN_TIMEOUT).warm(subject, at).await
     }
 

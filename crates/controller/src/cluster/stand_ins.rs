@@ -26,11 +26,11 @@ const LAG_BYTES_MAX: u64 = 64 << 20;
 const WANTED_TWICE_WITHIN: Duration = Duration::from_secs(600);
 const COPIES_REMEMBERED: usize = 1 << 14;
 
-/// The timeline that a fork reads, a shard, and a server.
-type CopyId = (TimelineId, Shard, NodeName);
+/// The timeline that a fork reads, the number of a shard, and a server.
+type CopyId = (TimelineId, u8, NodeName);
 
 /// A server downloads branch by branch, so its word on one says nothing of the tenant's others.
-fn copy_for(fork: &Lineage, shard: Shard, node: NodeName) -> CopyId {
+fn copy_for(fork: &Lineage, shard: u8, node: NodeName) -> CopyId {
     let source = fork.writer_before(fork.timeline.start).or(fork.ancestors.last());
     (source.unwrap_or(&fork.timeline).id, shard, node)
 }
@@ -124,10 +124,10 @@ impl Shards {
             let prepare = async move {
                 residency.prepare_stand_in(node, owner, &fork, shard).await.unwrap_or(false)
             };
-            let copy = copy_for(lineage, shard, node);
+            let copy = copy_for(lineage, shard.number, node);
             self.ready_copies.check(copy, lineage.timeline.start, prepare).then_some(node)
         };
-        routes.iter().zip(Shard::all(routes.len() as u8)).map(choose).collect()
+        routes.iter().zip(Shard::all(lineage.shard_count)).map(choose).collect()
     }
 }
 
@@ -155,7 +155,7 @@ mod tests {
 
     #[test]
     fn only_forks_of_one_branch_share_a_copy() {
-        let copy = |fork, parent| copy_for(&lineage(fork, parent), Shard::WHOLE, name("b"));
+        let copy = |fork, parent| copy_for(&lineage(fork, parent), 0, name("b"));
         assert_eq!(copy(4, 2), copy(5, 2));
         assert_ne!(copy(4, 2), copy(6, 3));
     }
@@ -181,11 +181,10 @@ mod tests {
         let (copies, calls) = (ReadyCopies::default(), Arc::new(AtomicU32::new(0)));
         let check_at = async |lsn, answer: bool| {
             let calls = calls.clone();
-            let is_ready =
-                copies.check((TimelineId(1), Shard::WHOLE, name("b")), Lsn(lsn), async move {
-                    calls.fetch_add(1, Relaxed);
-                    answer
-                });
+            let is_ready = copies.check((TimelineId(1), 0, name("b")), Lsn(lsn), async move {
+                calls.fetch_add(1, Relaxed);
+                answer
+            });
             tokio::task::yield_now().await;
             is_ready
         };

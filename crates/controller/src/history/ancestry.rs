@@ -83,7 +83,7 @@ impl Ancestry {
     }
 
     pub fn subject(&self, shard: Shard) -> Subject {
-        Subject::new(Some(self.lineage()), self.last().tenant.shard_count, shard)
+        Subject { lineage: Some(self.lineage()), shard: shard.number }
     }
 }
 

@@ -98,13 +98,11 @@ impl History {
     /// How far a page server has ingested, preferring one that has reached `wanted`. Page servers
     /// ingest only whole records that are saved.
     async fn ingested(&self, timeline: &Timeline, wanted: Lsn) -> Result<Lsn> {
+        let first = Shard { number: 0, count: timeline.tenant.shard_count };
         let ancestry = &self.ancestry(timeline).await?;
         let furthest = &AtomicU64::new(0);
-        let ask = self.shards.ask_any(
-            timeline.tenant.id,
-            Shard::first_of,
-            READ_HEAD_START,
-            |server, first| async move {
+        let ask =
+            self.shards.ask_any(timeline.tenant.id, first, READ_HEAD_START, |server| async move {
                 let reached =
                     server.ingest(ancestry.subject(first), wanted, Duration::ZERO).await?;
                 furthest.fetch_max(reached.0, Relaxed);
@@ -113,8 +111,7 @@ impl History {
                 } else {
                     Ok(())
                 }
-            },
-        );
+            });
         match (ask.await, Lsn(furthest.load(Relaxed))) {
             (Err(error), Lsn::ZERO) => Err(error),
             (_, furthest) => Ok(furthest),

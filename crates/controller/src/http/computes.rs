@@ -82,21 +82,13 @@ async fn stop_compute(
 }
 
 /// Gives the end of a branch's Postgres log, without waking it. Only operators get more than what
-/// the tenant's own sessions logged. A token for this branch gets only the lines since it was made.
+/// the tenant's own sessions logged.
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/logs", tag = "computes",
     params(TenantName, BranchName), responses((status = OK, body = ServerLog)))]
 async fn get_logs(State(controller): State<Shared>, on: OnBranch) -> DataReply<ServerLog> {
     let branch = controller.branches.get(on.path()).await?;
-    let caller = on.call.caller;
-    caller.require_access(&branch)?;
-    let mut log = controller.server_logs.read(branch.timeline_ref(), caller).await?;
-    // Errors quote rows, which may have been masked before the token was made.
-    if caller.source.is_some_and(|source| source.is(&branch)) {
-        let token = controller.rows.get(&rows::Token::at(caller.token)).await?;
-        let made_at = token.ok_or_else(|| Error::denied("the token was revoked"))?.created_at;
-        log.lines.retain(|line| line.time >= made_at);
-    }
-    Ok(Data(Json(log)))
+    on.call.caller.require_access(&branch)?;
+    Ok(Data(Json(controller.server_logs.read(branch.timeline_ref(), on.call.caller).await?)))
 }
 
 fn show(on: &OnBranch, compute: &rows::Compute, info: ComputeInfo) -> Compute {

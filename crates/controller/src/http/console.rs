@@ -26,8 +26,7 @@ pub fn routes() -> Router<Shared> {
         "dom.js",
         "main.js",
         "nodes.js",
-        "tenants.js",
-        "usage.js"
+        "tenants.js"
     );
     page.into_iter().chain(scripts).fold(Router::new(), |router, (path, kind, text)| {
         let headers =

@@ -53,9 +53,6 @@ impl Call {
     ) -> Result<Self, Error> {
         let connection: &Connection = parts.extensions.get().expect("the server adds it");
         let caller = authenticate(parts, controller, connection, certainty).await?;
-        if !parts.method.is_safe() {
-            caller.require_right_to_write()?;
-        }
         controller.admission.admit_connection(connection, caller)?;
         let _admitted = controller.admission.admit_request(caller, about)?;
         Ok(Self { caller, request: request_id(parts, controller, caller)?, _admitted })

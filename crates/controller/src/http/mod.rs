@@ -15,14 +15,12 @@ mod nodes;
 mod openapi;
 mod parameters;
 mod replace;
-mod reports;
 mod rescue;
 mod storage;
 mod tenants;
 mod tokens;
 mod transfers;
 mod upgrade;
-mod usage;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -103,9 +101,7 @@ pub fn router(controller: Shared) -> Router {
         .merge(audit::routes())
         .merge(authority::routes())
         .merge(computes::routes())
-        .merge(reports::routes())
         .merge(storage::routes())
-        .merge(usage::routes())
         .merge(rescue::routes())
         .merge(transfers::routes())
         .split_for_parts();

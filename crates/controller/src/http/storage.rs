@@ -75,7 +75,6 @@ async fn clean_branch(
         let kept = controller.cleaner.clean(timeline, true).await?;
         own.get_or_insert(Cleaned { horizon: kept.horizon, points: kept.points.len() as u64 });
     }
-    controller.usage.meter.touch(on.tenant.facts.id);
     Ok(Live(Json(own.expect("an ancestry holds the timeline itself"))))
 }
 

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use silt_api::{
     CreateTenant, DeleteIfUnused, DeleteQuery, Deletion, Done, List, ListQuery, SanitizingStep,
-    Scrub, SplitTenant, Storage, Tenant, UpdateTenant,
+    Scrub, Storage, Tenant, UpdateTenant,
 };
 use utoipa_axum::routes;
 
@@ -19,7 +19,6 @@ pub fn routes() -> Routes {
         .routes(routes!(list_tenants, create_tenant))
         .routes(routes!(get_tenant, update_tenant, delete_tenant))
         .routes(routes!(delete_unused_tenant))
-        .routes(routes!(split_tenant))
         .routes(routes!(get_storage))
         .routes(routes!(scrub_tenant))
         .routes(routes!(evict_tenant))
@@ -60,7 +59,7 @@ async fn get_tenant(on: OnTenant) -> Reply<Tenant> {
     Ok(Json(show(on.tenant)))
 }
 
-/// Changes a tenant's history window, its limits, its settings of Postgres, or how long its deletions are kept.
+/// Changes a tenant's history window, its limits, or how long its deletions are kept.
 #[utoipa::path(patch, path = "/v1/tenants/{tenant}", tag = "tenants", params(TenantName),
     request_body = UpdateTenant, responses((status = OK, body = Tenant)))]
 async fn update_tenant(
@@ -73,15 +72,8 @@ async fn update_tenant(
     if wanted.sanitizing == Some(SanitizingStep::EndedForAllBranches) {
         controller.branches.close_deleted_if_in_doubt(&on.tenant).await?;
     }
-    if !wanted.settings.is_empty() {
-        let version = controller.version.read().await?;
-        controller.branches.try_settings(&on.tenant, &wanted, version).await?;
-    }
     let update = || controller.tenants.update(&on.tenant, &wanted, request);
     let tenant = controller.rows.answer(request, update).await?;
-    if !wanted.settings.is_empty() {
-        controller.branches.tell_options(&tenant.facts, None).await?;
-    }
     if wanted.sanitized {
         controller.branches.stop_unsanitized(&tenant).await?;
     }
@@ -122,20 +114,6 @@ async fn delete_unused_tenant(
     Ok(Json(Done {}))
 }
 
-/// Splits a tenant into more shards while it runs. It returns once those serve, which takes as long
-/// as their page servers need to download what is in use. It does nothing if the tenant has that many.
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/split", tag = "tenants", params(TenantName),
-    request_body = SplitTenant, responses((status = OK, body = Tenant)))]
-async fn split_tenant(
-    State(controller): State<Shared>,
-    on: OnTenant,
-    Body(wanted): Body<SplitTenant>,
-) -> Reply<Tenant> {
-    on.call.caller.require_operator()?;
-    let split = controller.splitter.split(&on.tenant, wanted.shards, Some(on.call.request.caller));
-    Ok(Json(show(Box::pin(split).await?)))
-}
-
 /// Adds up what a tenant keeps in object storage.
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/storage", tag = "tenants", params(TenantName),
     responses((status = OK, body = Storage)))]
@@ -171,7 +149,7 @@ async fn evict_tenant(
 }
 
 pub fn show(tenant: rows::Tenant) -> Tenant {
-    let (policy, shards) = (tenant.policy, tenant.shard_count());
+    let policy = tenant.policy;
     Tenant {
         undelete_seconds: policy.undelete_window.as_secs(),
         needs_sanitizing: !matches!(policy.sanitized, Sanitized::Always | Sanitized::InPart),
@@ -180,10 +158,9 @@ pub fn show(tenant: rows::Tenant) -> Tenant {
         storage_bytes_max: policy.storage_bytes_max,
         name: tenant.facts.name,
         id: tenant.facts.id,
-        shards,
+        shards: tenant.facts.shard_count,
         postgres: tenant.facts.postgres,
         database: tenant.database,
-        settings: tenant.settings,
         history_seconds: tenant.history.as_secs(),
         created_at: tenant.created_at,
     }

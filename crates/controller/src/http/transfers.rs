@@ -8,17 +8,14 @@ use axum::response::IntoResponse;
 use futures::{TryStreamExt, stream};
 use serde::Deserialize;
 use silt_api::{
-    AtQuery, Done, EXPORTED_LSN, FinishImport, ImportPart, ImportPasswords, ImportTenant,
-    PendingImport, Tenant,
+    AtQuery, Done, EXPORTED_LSN, FinishImport, ImportPart, ImportTenant, PendingImport, Tenant,
 };
-use silt_base::{ClusterVersion, Error, ImageId};
+use silt_base::{Error, ImageId};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::confirmation::{Data, Live, LiveReply};
-use super::extract::{
-    self, BranchName, NoFields, OnBranch, OnTenant, Operator, Path, Query, TenantName,
-};
+use super::extract::{self, BranchName, NoFields, OnBranch, Operator, Path, Query, TenantName};
 use super::{Refusal, Reply, Routes, Shared, tenants};
 
 /// Enough to name every other page of a batch.
@@ -33,7 +30,6 @@ pub fn routes() -> Routes {
         .routes(routes!(read_stash))
         .routes(routes!(finish_import))
         .routes(routes!(cancel_import))
-        .routes(routes!(import_passwords))
         .routes(routes!(export_branch))
 }
 
@@ -132,9 +128,7 @@ async fn finish_import(
     Path(ImportName { id }): Path<ImportName>,
     extract::Body(wanted): extract::Body<FinishImport>,
 ) -> Reply<Tenant> {
-    let tenant = controller.transfers.finish_import(id, &wanted, call.request).await?;
-    controller.usage.meter.touch(tenant.facts.id);
-    Ok(Json(tenants::show(tenant)))
+    Ok(Json(tenants::show(controller.transfers.finish_import(id, &wanted, call.request).await?)))
 }
 
 /// Gives up an import that is not finished, and deletes its pieces.
@@ -147,22 +141,6 @@ async fn cancel_import(
     _: extract::Body<NoFields>,
 ) -> Reply<Done> {
     controller.transfers.cancel_import(id).await;
-    Ok(Json(Done {}))
-}
-
-/// Keeps passwords that an import has taken out of `pg_authid`. They open only the tenant's `main`.
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/imported-passwords", tag = "tenants",
-    params(TenantName), request_body = ImportPasswords, responses((status = OK, body = Done)))]
-async fn import_passwords(
-    State(controller): State<Shared>,
-    on: OnTenant,
-    extract::Body(wanted): extract::Body<ImportPasswords>,
-) -> Reply<Done> {
-    on.call.caller.require_operator()?;
-    if controller.version.read().await? < ClusterVersion::PRIMARIES {
-        return Err(Error::conflict("roles have no passwords until `silt upgrade finish`").into());
-    }
-    controller.branches.import_passwords(&on.tenant, &wanted, on.call.request).await?;
     Ok(Json(Done {}))
 }
 

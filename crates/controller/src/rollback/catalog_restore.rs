@@ -25,7 +25,7 @@ pub struct CatalogRestore {
 }
 
 impl CatalogRestore {
-    /// Generations that the lost catalog gave out are passed over, and its splits and its upgrade stay done.
+    /// Generations that the lost catalog gave out are passed over, and an upgrade that it finished stays so.
     ///
     /// Any timeline may have had a first writer or other acceptors since, so each is doubted until
     /// [`super::WalSearch`] has found its WAL.
@@ -39,7 +39,6 @@ impl CatalogRestore {
             keep_finished.await?;
         }
         self.adopt_all().await?;
-        Box::pin(self.repeat_splits()).await?;
         let floor = generation_floor(self.lost);
         let skip = self.rewrite(|transaction, mut owners: Owners| {
             for owner in &mut owners.shards {

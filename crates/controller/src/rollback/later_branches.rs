@@ -218,9 +218,7 @@ impl CatalogRestore {
         let servers = servers.cycle().chain(std::iter::repeat(NO_SERVER.parse()?));
         let generation = generation_floor(self.lost);
         let owner = |node| Owner { node, generation, since: Timestamp::now() };
-        let noted = silt_layers::noted_shard_count(&self.objects, id).await?;
-        tenant.policy.split_into = tenant.policy.split_into.max(noted);
-        let shards = Vec::from_iter(servers.take(tenant.shard_count().into()).map(owner));
+        let shards = Vec::from_iter(servers.take(tenant.facts.shard_count.into()).map(owner));
         set_owners(transaction, None, Some(&Owners { tenant: id, shards }));
         // Or the lease of its import would expire, and take the image.
         transaction.delete(Transfer::at(TransferId::of_import(tenant.facts.image)));

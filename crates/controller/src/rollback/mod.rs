@@ -19,7 +19,6 @@ mod later_branches;
 pub mod members_object;
 mod records;
 mod shared_raises;
-mod splits;
 mod twins;
 mod unwritten;
 mod wal_search;

@@ -5,12 +5,11 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use aws_lc_rs::digest::{SHA256, digest};
-use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
 use silt_base::{Context, Error, ErrorKind, Result, TenantId, TokenId};
 
-use super::{Branch, Key, Row, Rows, Source, SourceUse, Tenant, Transaction};
+use super::{Branch, Key, Row, Rows, Source, Tenant, Transaction};
 
 pub const RECEIPTS_KEPT_FOR: Duration = Duration::from_secs(3600);
 /// A copy of a request that is held up for longer could outlive the receipt of another copy.
@@ -39,14 +38,6 @@ pub struct TokenLimits {
     pub expires_at: Option<Timestamp>,
     /// With the branch's name, which is only for people.
     pub source: Option<(Source, String)>,
-    /// Set if it can use its source, and not only fork it. It then ends with that branch.
-    #[serde(default)]
-    pub source_use: Option<SourceUse>,
-    #[serde(default)]
-    pub is_read_only: bool,
-    /// The tenant's token that made it, and those that made that one. It ends with any of them.
-    #[serde(default)]
-    pub makers: Vec<TokenId>,
 }
 
 impl Token {
@@ -54,38 +45,14 @@ impl Token {
         Key::new(id)
     }
 
-    /// The token's limits. `transaction` then commits only while neither it nor a maker has ended.
+    /// The token's limits. `transaction` then commits only while it is not revoked.
     pub async fn check_in_force(
         transaction: &Transaction,
         id: TokenId,
         key_date: Timestamp,
     ) -> Result<TokenLimits> {
-        let limits = Self::check_alone(transaction, id, key_date).await?;
-        let makers = limits.makers.iter().map(|it| Self::check_alone(transaction, *it, key_date));
-        try_join_all(makers).await.context("the token that made this one")?;
-        Ok(limits)
-    }
-
-    async fn check_alone(
-        transaction: &Transaction,
-        id: TokenId,
-        key_date: Timestamp,
-    ) -> Result<TokenLimits> {
         match transaction.get(&Self::at(id)).await? {
-            Some(Self { is_revoked: false, limits, tenant, .. }) => {
-                if let Some(((tenant, _), (source, name))) = tenant.zip(limits.source.as_ref())
-                    && limits.source_use.is_some()
-                    && !transaction
-                        .get(&Branch::at(tenant, name))
-                        .await?
-                        .is_some_and(|it| source.is(&it))
-                {
-                    return Err(Error::denied(format_args!(
-                        "the token ended with the branch {name}"
-                    )));
-                }
-                Ok(limits)
-            }
+            Some(Self { is_revoked: false, limits, .. }) => Ok(limits),
             row if id == TokenId::FIRST
                 && row.as_ref().is_none_or(|it| it.created_at < key_date) =>
             {
@@ -128,9 +95,6 @@ pub struct Caller {
     pub is_forks_only: bool,
     /// Only ever set together with `is_forks_only`.
     pub source: Option<Source>,
-    /// Only ever set together with `source`.
-    pub source_use: Option<SourceUse>,
-    pub is_read_only: bool,
     pub address: IpAddr,
 }
 
@@ -162,11 +126,11 @@ impl Caller {
         };
         let row = transaction.get(&Token::at(token)).await?;
         let tenant = Some(branch.tenant);
-        let (source, source_use) = match row {
-            Some(row) => (row.limits.source.map(|(source, _)| source), row.limits.source_use),
-            None => (Source::surely_had_by_maker_of(branch), None),
+        let source = match row {
+            Some(row) => row.limits.source.map(|(source, _)| source),
+            None => Source::surely_had_by_maker_of(branch),
         };
-        let maker = Self { token, tenant, is_forks_only: true, source, source_use, ..self };
+        let maker = Self { token, tenant, is_forks_only: true, source, ..self };
         Ok(source.and(Some(maker)))
     }
 
@@ -184,15 +148,6 @@ impl Caller {
         }
     }
 
-    pub fn require_right_to_write(self) -> Result<()> {
-        match self.is_read_only {
-            false => Ok(()),
-            true => Err(Error::denied(
-                "a read-only token changes nothing, and gets only URLs that cannot write",
-            )),
-        }
-    }
-
     /// Fails unless the caller may change the branch and have its URLs. Protecting a fork takes it
     /// away from forks-only tokens for good.
     pub fn require_access(self, branch: &Branch) -> Result<()> {
@@ -203,8 +158,7 @@ impl Caller {
             Some(_) => (safeguards.made_by == Some(self.token), "it"),
             None => (safeguards.is_by_forks_only, "such tokens"),
         };
-        let is_its_own = is_its_fork && !safeguards.was_protected || self.may_use_source(branch);
-        match !self.is_forks_only || is_its_own {
+        match !self.is_forks_only || is_its_fork && !safeguards.was_protected {
             true => Ok(()),
             false => Err(Error::denied(format_args!(
                 "a forks-only token can use only the forks that {makers} made, and not {}",
@@ -266,16 +220,7 @@ impl RequestId {
         let (token, address) = (TokenId::FIRST, IpAddr::from([127, 0, 0, 1]));
         let key_date = Timestamp(0);
         Self::by(
-            Caller {
-                token,
-                key_date,
-                tenant: None,
-                is_forks_only: false,
-                source: None,
-                source_use: None,
-                is_read_only: false,
-                address,
-            },
+            Caller { token, key_date, tenant: None, is_forks_only: false, source: None, address },
             id,
         )
     }

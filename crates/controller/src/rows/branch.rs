@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_api::{FIRST_BRANCH, Timestamp};
-use silt_base::{BranchOptions, Error, Lsn, Result, TenantId, TimelineId, TokenId};
+use silt_base::{Error, Lsn, Result, TenantId, TimelineId, TokenId};
 
 use super::{Clock, Key, Row, TimelineRef};
 
@@ -66,12 +66,6 @@ pub struct Branch {
     /// How often its computes were told to stop. A wake from before a stop must not undo it.
     #[serde(default)]
     pub stops: u32,
-    /// They stay through a reset, a restore and an undelete.
-    #[serde(default, skip_serializing_if = "BranchOptions::is_default")]
-    pub options: BranchOptions,
-    /// Read it with [`Branch::password_epoch`].
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub epoch: Option<super::ChosenEpoch>,
 }
 
 /// Says that `timeline` goes on from the very end of `origin`, so every LSN of that means the same.

@@ -8,8 +8,8 @@ use silt_wire::protocol::control::Placement;
 
 use super::{Key, LostReader, Pin, Row, TimelineRef};
 
-/// A compute that may be running. While a writer's or a replica's row exists, the timeline's horizon rises
-/// only to a floor that its host has reported. A compute at a fixed LSN holds a [`Pin`] instead.
+/// A compute that may be running. While a writer's row exists, the timeline's horizon rises only
+/// to a floor that its host has reported. A read-only compute holds a [`Pin`] instead.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Compute {
     pub id: ComputeId,
@@ -18,14 +18,12 @@ pub struct Compute {
     pub host_boot: BootId,
     /// The timeline of the branch that it was started for.
     pub timeline: TimelineRef,
-    /// What it shows if that is fixed. This may lie in an ancestor.
+    /// What it shows if it is read-only. This may lie in an ancestor.
     pub pin: Option<Pin>,
     pub created_at: Timestamp,
     /// Whether it was started with a short-lived fork, as by `silt run`. To end it fails that run.
     #[serde(rename = "is_disposable", default, skip_serializing_if = "std::ops::Not::not")]
     pub is_for_a_run: bool,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_replica: bool,
 }
 
 impl Compute {
@@ -46,10 +44,7 @@ impl Compute {
     }
 
     pub fn mode(&self) -> ComputeMode {
-        match self.is_replica {
-            true => ComputeMode::Replica,
-            false => ComputeMode::at(self.pin.map(|pin| pin.position)),
-        }
+        ComputeMode::at(self.pin.map(|pin| pin.position))
     }
 }
 
@@ -61,7 +56,7 @@ impl Row for Compute {
     }
 }
 
-/// The computes that write a timeline, follow it, or show one position of it. All who wake it race for
+/// The computes that write a timeline, or that show one position of it. All who wake it race for
 /// this one row, so only one compute starts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Slot {
@@ -85,7 +80,6 @@ impl Slot {
                 Key::new(format_args!("{timeline}/{:016x}", position.0))
             }
             ComputeMode::Writer => Key::new(format_args!("{timeline}/writer")),
-            ComputeMode::Replica => Key::new(format_args!("{timeline}/replica")),
         }
     }
 

@@ -15,18 +15,7 @@ pub struct Source {
     head: Lsn,
 }
 
-/// Lets a token open and change its source too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SourceUse {
-    /// If not, the token loses the branch once that is protected.
-    pub was_protected: bool,
-}
-
 impl Source {
-    pub fn is(self, branch: &Branch) -> bool {
-        self.branch == branch.id
-    }
-
     pub fn new(branch: &Branch, head: Lsn) -> Self {
         let timeline = branch.origin_of(branch.timeline);
         Self { branch: branch.id, rewinds: branch.rewinds, timeline, head }
@@ -40,12 +29,6 @@ impl Source {
 }
 
 impl Caller {
-    pub(super) fn may_use_source(self, branch: &Branch) -> bool {
-        self.source.zip(self.source_use).is_some_and(|(source, given)| {
-            source.is(branch) && (given.was_protected || !branch.safeguards.was_protected)
-        })
-    }
-
     /// Fails unless the caller may see what `branch`, which is on `timeline`, held at `position`.
     pub fn require_right_to_read(
         self,
@@ -67,16 +50,9 @@ impl Caller {
         self.require_loaded(branch)?;
         let Some(source) = self.source else { return Ok(Lsn::ZERO) };
         let name = &branch.name;
-        let since_made = match branch.origin_of(timeline.id) == source.timeline {
-            true => source.head,
-            false => timeline.start,
-        };
-        let oldest = if source.is(branch) && self.source_use.is_some() {
-            // Whatever a reset or a restore has brought back, the branch's URL shows it too.
-            self.require_access(branch).map(|()| since_made)?
-        } else if self.require_access(branch).is_ok() {
+        let oldest = if self.require_access(branch).is_ok() {
             branch.forked_at
-        } else if !source.is(branch) {
+        } else if branch.id != source.branch {
             return Err(Error::denied(format_args!(
                 "this token can fork only the branch that it was made for, and not {name}"
             )));
@@ -85,8 +61,10 @@ impl Caller {
                 "{name} was replaced, rescued, reset or restored after this token was made, so it \
                  may hold data that the token must not see; check that, and make a new token"
             )));
+        } else if branch.origin_of(timeline.id) == source.timeline {
+            source.head
         } else {
-            since_made
+            timeline.start
         };
         Ok(oldest)
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
-use silt_base::{ComputeId, TenantId, TokenId, checksum};
+use silt_base::{ComputeId, TenantId, checksum};
 
 use super::{BranchId, Key, PurgedTenant, Row, TenantFacts, TimelineRef, TransferId};
 
@@ -52,14 +52,6 @@ pub enum Work {
     EndSessions(TimelineRef, Vec<ComputeId>),
     /// Tells a branch's host whether it is protected, should the request that changed that not have.
     TellProtection { tenant: TenantId, branch: String },
-    /// The same for a branch's options, or without a branch for the tenant's settings.
-    TellOptions(TenantFacts, Option<String>),
-    /// Deletes the row of a short-lived token that has expired.
-    ForgetToken(TokenId),
-    /// Splits the tenant of a timeline that has grown, if its shards are too large.
-    CheckShards(TimelineRef),
-    /// Has page servers exchange a tenant's old shards for those of its last split.
-    FinishSplit(TenantId),
 }
 
 /// Keeps work that takes minutes from holding up work that takes milliseconds.
@@ -89,7 +81,6 @@ impl Work {
             Self::Clean(_) | Self::CleanTenant(_) | Self::FinishMove(_) | Self::CheckStorage(_) => {
                 Lane::Slow
             }
-            Self::CheckShards(_) | Self::FinishSplit(_) => Lane::Slow,
             _ => Lane::Quick,
         }
     }
@@ -99,11 +90,6 @@ impl Work {
         matches!(self, Self::Reclaim(_) | Self::FinishChange { .. })
     }
 
-    /// Whether a tenant that lives on may store less afterwards.
-    pub fn may_free_space(&self) -> bool {
-        matches!(self, Self::Reclaim(_) | Self::Sweep(_) | Self::Clean(_) | Self::FinishSplit(_))
-    }
-
     /// Whose work it is, if that can be told without the catalog.
     pub fn tenant(&self) -> Option<TenantId> {
         match self {
@@ -111,21 +97,18 @@ impl Work {
             | Self::FinishChange { tenant, .. }
             | Self::TellProtection { tenant, .. }
             | Self::PurgeBranch { tenant, .. }
-            | Self::FinishSplit(tenant)
             | Self::CleanTenant(tenant) => Some(*tenant),
             Self::FinishTenantDeletion(facts)
             | Self::PurgeTenant(facts)
             | Self::CheckStorage(facts)
-            | Self::TellOptions(facts, _)
             | Self::ReclaimTenant(PurgedTenant { facts, .. }) => Some(facts.id),
             Self::Reclaim(timeline)
             | Self::Sweep(timeline)
             | Self::Seal(timeline)
             | Self::EndSessions(timeline, _)
             | Self::FinishMove(timeline)
-            | Self::CheckShards(timeline)
             | Self::Clean(timeline) => Some(timeline.tenant),
-            Self::ExpireTransfer(_) | Self::ForgetToken(_) => None,
+            Self::ExpireTransfer(_) => None,
         }
     }
 
@@ -173,10 +156,6 @@ impl fmt::Display for Work {
             Self::TellProtection { tenant, branch } => {
                 write!(formatter, "protection/{tenant}/{branch}")
             }
-            Self::TellOptions(facts, branch) => {
-                write!(formatter, "options/{}/{}", facts.id, branch.as_deref().unwrap_or_default())
-            }
-            Self::ForgetToken(id) => write!(formatter, "forget-token/{id}"),
             Self::FinishMove(timeline) => write!(formatter, "move/{timeline}"),
             Self::Clean(timeline) => write!(formatter, "clean/{timeline}"),
             Self::CleanTenant(tenant) => write!(formatter, "clean-tenant/{tenant}"),
@@ -186,8 +165,6 @@ impl fmt::Display for Work {
             }
             Self::PurgeTenant(facts) => write!(formatter, "purge-tenant/{}", facts.id),
             Self::CheckStorage(facts) => write!(formatter, "check-storage/{}", facts.id),
-            Self::CheckShards(timeline) => write!(formatter, "check-shards/{timeline}"),
-            Self::FinishSplit(tenant) => write!(formatter, "finish-split/{tenant}"),
         }
     }
 }

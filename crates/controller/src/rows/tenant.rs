@@ -4,10 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_api::{SanitizingStep, Timestamp};
-use silt_base::{
-    Error, Generation, ImageId, Lsn, NodeName, PostgresVersion, Result, Shard, TenantId,
-    TenantSettings,
-};
+use silt_base::{Error, Generation, ImageId, Lsn, NodeName, PostgresVersion, Result, TenantId};
 
 use super::{Key, Row, Transaction};
 
@@ -26,7 +23,6 @@ pub struct Image {
 pub struct TenantFacts {
     pub id: TenantId,
     pub name: String,
-    /// The count that it began with. [`Owners`] has the present one.
     pub shard_count: u8,
     pub image: ImageId,
     #[serde(default = "PostgresVersion::unstated")]
@@ -45,8 +41,6 @@ pub struct Tenant {
     /// Once set, no branch is made or woken. The row goes once its writers are fenced.
     pub is_being_deleted: bool,
     pub policy: Policy,
-    #[serde(default, skip_serializing_if = "TenantSettings::is_empty")]
-    pub settings: TenantSettings,
 }
 
 /// A tenant's limits, and how its deletions are kept.
@@ -68,9 +62,6 @@ pub struct Policy {
     /// As last measured, it stores [`LIMITS_KEPT_MAX`] times its limit. Silt 0.2 drops this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_far_over_limit: bool,
-    /// The count of its [`Owners`] after a split, for those who list tenants.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub split_into: Option<u8>,
 }
 
 /// Restores and resets work at the storage limit, and each can keep one more state of production.
@@ -124,7 +115,6 @@ impl Default for Policy {
             sanitizing: Sanitizing::Idle,
             fork_superuser: false,
             is_far_over_limit: false,
-            split_into: None,
         }
     }
 }
@@ -165,10 +155,6 @@ impl From<Tenant> for PurgedTenant {
 impl Tenant {
     pub fn at(name: &str) -> Key<Self> {
         Key::new(name)
-    }
-
-    pub fn shard_count(&self) -> u8 {
-        self.policy.split_into.unwrap_or(self.facts.shard_count)
     }
 
     /// This tenant's row as it is now. `transaction` then commits only if deletion has not begun.
@@ -242,26 +228,8 @@ impl Owners {
         Key::new(tenant)
     }
 
-    pub fn count(&self) -> u8 {
-        self.shards.len() as u8
-    }
-
     pub fn nodes(&self) -> Vec<NodeName> {
         self.shards.iter().map(|owner| owner.node).collect()
-    }
-
-    /// The owners after a split into as many shards as there are `nodes`.
-    ///
-    /// A new shard's manifests must outrank all that its predecessor's owners may still write.
-    pub fn split(&self, nodes: &[NodeName]) -> Self {
-        assert!(Shard::can_split(self.count(), nodes.len() as u8));
-        let succeed = |(&node, old): (&NodeName, &Owner)| Owner {
-            node,
-            generation: old.generation.next(),
-            since: Timestamp::now(),
-        };
-        let shards = nodes.iter().zip(self.shards.iter().cycle()).map(succeed).collect();
-        Self { tenant: self.tenant, shards }
     }
 }
 

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
 use silt_base::{
-    ComputeId, Error, Generation, Lsn, Member, Membership, NodeName, Result, Shard, TenantId, Term,
+    ComputeId, Error, Generation, Lsn, Member, Membership, NodeName, Result, TenantId, Term,
     TimelineId, TimelineSpec, planted,
 };
 use silt_consensus::TermLsn;
@@ -251,8 +251,7 @@ impl Row for Pin {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Uploads {
     pub timeline: TimelineId,
-    /// For each shard, the furthest upload that was confirmed. Each only rises. After a split it
-    /// has the old count until the next upload, so read it through [`Self::of`].
+    /// For each shard, the furthest upload that was confirmed. Each only rises.
     pub shards: Vec<Lsn>,
     /// When one of them last rose. All that is uploaded was saved before then.
     pub advanced_at: Timestamp,
@@ -262,9 +261,6 @@ pub struct Uploads {
     /// The age of the WAL below the horizon, whose records no longer tell it. Set with the horizon,
     /// or else by the first upload after Silt 0.1's.
     pub aged: Option<Milestone>,
-    /// The first WAL that a replication slot may read, as of shard zero's upload.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub wal_needed_from: Option<Lsn>,
 }
 
 impl Uploads {
@@ -280,7 +276,6 @@ impl Uploads {
             advanced_at: Timestamp::default(),
             cleaned: None,
             aged: None,
-            wal_needed_from: None,
         }
     }
 
@@ -294,29 +289,6 @@ impl Uploads {
     pub fn was_saved_by(&self, lsn: Lsn, time: Timestamp) -> bool {
         let mut known = self.aged.into_iter().chain([self.latest()]);
         known.any(|known| lsn <= known.uploaded && known.at <= time)
-    }
-
-    /// The furthest upload that was confirmed for all of a shard's keys.
-    pub fn of(&self, shard: Shard) -> Lsn {
-        let all = Shard::all(self.shards.len() as u8).zip(&self.shards);
-        all.filter(|(it, _)| it.overlaps(shard)).map(|(_, lsn)| *lsn).min().unwrap_or_default()
-    }
-
-    /// Follows a split into `count` shards, each of which begins where its predecessor was.
-    pub fn split(&mut self, count: u8) {
-        if usize::from(count) > self.shards.len() {
-            (self.shards, self.cleaned) = (Shard::all(count).map(|it| self.of(it)).collect(), None);
-        }
-    }
-
-    /// From where the WAL must be kept for replication slots, which end with their timeline.
-    pub fn needed_by_slots(&self, timeline: &Timeline) -> Option<Lsn> {
-        self.wal_needed_from.filter(|_| !timeline.is_ended)
-    }
-
-    /// The position before which neither a shard nor a slot needs the archive.
-    pub fn archive_needed_from(&self, timeline: &Timeline) -> Lsn {
-        self.everywhere().min(self.needed_by_slots(timeline).unwrap_or(Lsn::MAX))
     }
 
     /// The position before which no shard needs the log.

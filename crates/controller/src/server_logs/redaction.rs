@@ -97,16 +97,6 @@ pub fn redact(log: &mut ServerLog) -> bool {
     has_changed
 }
 
-/// For SQL that is shown: withholds the rest of each line that seems to give a password.
-pub fn without_passwords(text: &str) -> String {
-    let shown = |line: &str| match PASSWORD.captures(line).and_then(|it| it.iter().flatten().last())
-    {
-        Some(kept) => [&line[..kept.end()], WITHHELD, &line[line.trim_end().len()..]].concat(),
-        None => line.to_owned(),
-    };
-    text.split_inclusive('\n').map(shown).collect()
-}
-
 fn is_context_of_initializer(message: &[&mut ServerLogLine]) -> bool {
     message[0].text.starts_with("CONTEXT:")
         && String::from_iter(message.iter().map(|it| &*it.text))

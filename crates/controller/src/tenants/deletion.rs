@@ -205,7 +205,6 @@ impl Tenants {
             .scan(Branch::of(tenant))
             .try_for_each_concurrent(BRANCHES_AT_ONCE, delete)
             .await?;
-        self.branches.forget_imported_passwords(tenant, None).await?;
         self.branches.purge_all_deleted(tenant).await
     }
 

@@ -88,11 +88,7 @@ async fn a_damaged_member_revives_no_password() {
     let key = |fixture: &Fixture| format!("branch/{}/main", fixture.tenant.facts.id);
     let rotate = async |Fixture { controller, tenant, .. }: &Fixture| {
         let path = BranchPath { tenant, name: FIRST_BRANCH };
-        let branch = controller
-            .branches
-            .rotate_passwords(path, Default::default(), RequestId::new(2))
-            .await
-            .unwrap();
+        let branch = controller.branches.rotate_passwords(path, RequestId::new(2)).await.unwrap();
         new.get_or_init(|| {
             controller.logins.password(&branch, "app", ComputeMode::Writer).unwrap()
         });

@@ -30,7 +30,6 @@ impl Fixture {
             id: ComputeId(1),
             host: name(HOST.1),
             host_boot: BootId(1),
-            is_replica: false,
             is_for_a_run: false,
             timeline: fixture.main.reference(),
             pin: None,

@@ -94,7 +94,6 @@ impl Fixture {
             id: ComputeId::generate(),
             host: name("gone"),
             host_boot: BootId(1),
-            is_replica: false,
             is_for_a_run: false,
             timeline: self.main.reference(),
             pin: Some(pin),
@@ -279,7 +278,7 @@ async fn a_task_finishes_a_rotation_that_was_cut_short_and_spares_later_computes
     fixture.add_reader(Lsn(200)).await;
     let old = branches.get(path).await.unwrap().salt;
     let has_changed = async || branches.get(path).await.unwrap().salt != old;
-    cut_short(branches.rotate_passwords(path, Default::default(), request()), has_changed).await;
+    cut_short(branches.rotate_passwords(path, request()), has_changed).await;
     fixture.add_reader(Lsn(300)).await;
     for task in rows.all(Task::in_lane(Lane::Quick)).await.unwrap() {
         if let Work::EndSessions(timeline, old) = task.work {
@@ -299,7 +298,7 @@ async fn a_rotation_and_a_deletion_outlast_the_last_round_of_a_writer_that_no_ho
     fixture.put(&Timeline { has_lost_a_writer: true, ..timeline }).await;
 
     let began = std::time::Instant::now();
-    branches.rotate_passwords(path, Default::default(), request()).await.unwrap();
+    branches.rotate_passwords(path, request()).await.unwrap();
     let rotation = began.elapsed();
     branches.delete(path, false, request()).await.unwrap();
     let deletion = began.elapsed() - rotation;

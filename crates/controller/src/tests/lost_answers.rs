@@ -47,7 +47,6 @@ impl Call for CancelStart {
 fn answer(request: Request<'_>) {
     let running = ComputeInfo {
         has_unlogged_data: false,
-        needs_wal_from: None,
         stop_stalled_for: None,
         pid: 1,
         dir: "compute".into(),

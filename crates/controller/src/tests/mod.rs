@@ -297,7 +297,7 @@ async fn users_computes_and_other_roles_cannot_make_a_role_s_calls() {
     ];
     for caller in strangers.iter().chain(&Role::ALL.map(Principal::Node)) {
         let beat = heartbeat(Role::Acceptor, "other");
-        let upload = Upload::from(START);
+        let upload = Upload { reaches: START, new_bytes: 0 };
         let confirm =
             controller.confirm_upload(caller, tenant, shard, Generation(9), main.id, upload);
         let wake = controller.wake(caller, node, login.clone(), Password(String::new()), None);

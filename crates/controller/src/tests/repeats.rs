@@ -41,11 +41,7 @@ async fn no_repeat_is_answered_with_a_later_branch_of_the_name() {
     let path = BranchPath { tenant, name: "work" };
 
     fixture.check_repeats_on_a_branch(async |it| branches.reset(path, it).await).await;
-    fixture
-        .check_repeats_on_a_branch(async |it| {
-            branches.rotate_passwords(path, Default::default(), it).await
-        })
-        .await;
+    fixture.check_repeats_on_a_branch(async |it| branches.rotate_passwords(path, it).await).await;
     let replace = ReplaceBranch { with: "main".into(), masked: false };
     let replace = async |it| branches.replace(path, &replace, None, it).await;
     fixture.check_repeats_on_a_branch(replace).await;

@@ -15,16 +15,12 @@ async fn a_refusal_stands_only_if_it_is_seconded_or_no_other_server_may_answer()
     // The failures of the servers that are asked, in order. Any after them answers.
     let outcome = async |failures: &[_]| {
         let asked = AtomicUsize::new(0);
-        let call = |_, _| {
+        let call = |_| {
             let failure = failures.get(asked.fetch_add(1, Relaxed));
             std::future::ready(failure.map_or(Ok(()), |kind| Err(Error::new(*kind, "scripted"))))
         };
-        kind(
-            controller
-                .shards
-                .ask_any(tenant.facts.id, Shard::first_of, READ_HEAD_START, call)
-                .await,
-        )
+        let shard = Shard { number: 0, count: 1 };
+        kind(controller.shards.ask_any(tenant.facts.id, shard, READ_HEAD_START, call).await)
     };
     assert_eq!(outcome(&[NotKept]).await, Some(NotKept));
     for node in ["second", "third"] {

@@ -35,7 +35,6 @@ use self::heir::RescuedTimeline;
 use self::survey::Survey;
 use super::{LONG_CALL, Uploader};
 use crate::branches::{Branches, record_rescue};
-use crate::cluster::roster::Roster;
 use crate::cluster::{Memberships, Nodes, Shards, set_membership};
 use crate::computes::Computes;
 use crate::history::{self, History};
@@ -64,8 +63,11 @@ pub struct Rescuer {
 }
 
 impl Rescuer {
+    /// Whether the timeline has members, and no majority of them is running.
     pub fn is_stranded(&self, timeline: &Timeline) -> bool {
-        is_stranded(&self.nodes.roster(), timeline)
+        let roster = self.nodes.roster();
+        let membership = timeline.membership.as_ref();
+        membership.is_some_and(|it| !it.is_quorum(|member| is_running(&*roster, *member)))
     }
 
     /// Ends the timeline, and returns how far its WAL is kept. Safe to repeat.
@@ -190,9 +192,8 @@ impl Rescuer {
     }
 
     async fn has_more_to_upload(&self, timeline: &Timeline, survey: &Survey) -> Result<bool> {
-        let uploads = self.history.uploads(timeline).await?;
-        for shard in self.shards.all(timeline.tenant.id).await? {
-            let confirmed = uploads.of(shard);
+        let confirmed = self.history.uploads(timeline).await?.shards;
+        for (shard, confirmed) in Shard::all(timeline.tenant.shard_count).zip(confirmed) {
             let name = TimelineName { tenant: timeline.tenant.id, timeline: timeline.id, shard };
             if confirmed < survey.end || is_stored_beyond(&self.objects, name, confirmed).await? {
                 return Ok(true);
@@ -247,11 +248,11 @@ impl Rescuer {
     /// Uploads all committed WAL that is within reach, and returns a survey that ends there.
     async fn upload_all(&self, timeline: &Timeline, agreed: &Rescue) -> Result<Survey> {
         let (tenant, ancestry) = (timeline.tenant.id, &self.history.ancestry(timeline).await?);
-        let Survey { shards, holders, .. } = &self.survey_for(timeline, agreed).await?;
-        let confirmed = &self.history.uploads(timeline).await?;
-        let uploads = shards.iter().copied().map(|shard| async move {
+        let holders = &self.survey_for(timeline, agreed).await?.holders;
+        let confirmed = &self.history.uploads(timeline).await?.shards;
+        let uploads = Shard::all(timeline.tenant.shard_count).map(|shard| async move {
             let name = TimelineName { tenant, timeline: timeline.id, shard };
-            let confirmed = confirmed.of(shard);
+            let confirmed = confirmed[usize::from(shard.number)];
             let is_ahead = is_stored_beyond(&self.objects, name, confirmed).await?;
             let upload = move |owner: pages::Client| async move {
                 owner.with_timeout(LONG_CALL).upload(ancestry.subject(shard), Lsn::ZERO).await
@@ -343,12 +344,6 @@ async fn insist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Re
             outcome => return outcome,
         }
     }
-}
-
-/// Whether the timeline has members, and no majority of them is running.
-pub(super) fn is_stranded(roster: &Roster, timeline: &Timeline) -> bool {
-    let membership = timeline.membership.as_ref();
-    membership.is_some_and(|it| !it.is_quorum(|member| is_running(roster, *member)))
 }
 
 fn check_loss(kept: Lsn, &Rescue { accept_loss_after: accepted, .. }: &Rescue) -> Result<()> {

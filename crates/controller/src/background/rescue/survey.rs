@@ -26,7 +26,6 @@ const SERVER_PATIENCE: Duration = Duration::from_secs(5);
 pub(super) struct Survey {
     /// How far every shard has committed WAL, or can get it.
     pub end: Lsn,
-    pub shards: Vec<Shard>,
     /// For each shard, the page server that is ahead of the shard's uploads by most.
     pub holders: Vec<(Shard, NodeName)>,
     /// The page servers that did not say what they hold.
@@ -197,18 +196,17 @@ impl Rescuer {
         let acceptors = search.census(timeline).await?;
         let is_listed = |it: &Member, node| it.node == node && is_member(timeline, *it);
         not_joined.retain(|node| !acceptors.silent.iter().any(|it| is_listed(it, *node)));
-        let shards = self.shards.all(tenant).await?;
-        let answers = try_join_all(shards.iter().copied().map(|shard| {
+        let shards = Shard::all(timeline.tenant.shard_count);
+        let answers = try_join_all(shards.map(|shard| {
             self.shards.ask_all(tenant, shard, move |server| async move {
                 server.with_timeout(SERVER_PATIENCE).ingested(ancestry.subject(shard)).await
             })
         }));
         let answers = answers.await?;
         // Read after the answers, since a server may upload and then drop the timeline.
-        let uploads = self.history.uploads(timeline).await?;
-        let mut reached = Vec::from_iter(shards.iter().map(|shard| uploads.of(*shard)));
+        let mut reached = self.history.uploads(timeline).await?.shards;
         let (mut holders, mut silent_servers) = (Vec::new(), BTreeSet::new());
-        for (&shard, answers) in shards.iter().zip(answers) {
+        for (shard, answers) in Shard::all(timeline.tenant.shard_count).zip(answers) {
             let (reached, mut holder) = (&mut reached[usize::from(shard.number)], None);
             for (node, answer) in answers {
                 match answer {
@@ -225,7 +223,7 @@ impl Rescuer {
         let end = proven.map_or(known, |(end, _)| end);
         // The lost acceptors may have moved WAL to object storage that the survivor never got.
         let end = archive::reach(&self.objects, tenant, timeline.id, end).await?;
-        Ok(Survey { end, shards, holders, silent_servers, acceptors, not_joined, proven })
+        Ok(Survey { end, holders, silent_servers, acceptors, not_joined, proven })
     }
 
     /// Only committed WAL is ever pinned.

@@ -4,7 +4,7 @@
 //! commit compares them all.
 
 use silt_api::{CreateBranch, FIRST_BRANCH, check_branch_name};
-use silt_base::{Context, Error, NodeName, Result};
+use silt_base::{Context, Error, Result};
 use silt_wire::ComputeMode;
 use silt_wire::protocol::control::Password;
 
@@ -45,8 +45,6 @@ pub enum StartingPoint {
     Head(Verified),
     /// A point that is still kept, for a reader.
     Past(Point),
-    /// For a replica, whose LSN is found once it has its lease. With its writer's host.
-    Replica(Option<NodeName>),
 }
 
 /// A request for a fork, with a valid name and label.
@@ -113,9 +111,7 @@ impl Waker {
     ) -> Result<Facts> {
         let mode = occasion.mode();
         let (branch, timeline) = match mode {
-            ComputeMode::Writer | ComputeMode::Replica => {
-                self.branches.open(transaction, path).await?
-            }
+            ComputeMode::Writer => self.branches.open(transaction, path).await?,
             ComputeMode::ReadAt(_) => self.branches.open_to_read(transaction, path).await?,
         };
         let tenant = path.tenant.check_alive(transaction).await?;
@@ -126,7 +122,7 @@ impl Waker {
                 tokio::try_join!(transaction.get(&key), transaction.prefetch(undelete_of(&tenant)))?
                     .0
             }
-            ComputeMode::ReadAt(_) | ComputeMode::Replica => transaction.get(&key).await?,
+            ComputeMode::ReadAt(_) => transaction.get(&key).await?,
         };
         let slot = slot.unwrap_or_else(|| Slot::empty(timeline.id, mode));
         let (mut password, mut receipt) = (None, None);
@@ -135,7 +131,6 @@ impl Waker {
                 password = Some(self.logins.password(&branch, role, mode)?);
             }
             // A receipt that is found costs a commit, and matters only to a new compute.
-            Occasion::Replica { .. } => {}
             Occasion::Start(_) if slot.current.is_some() => {}
             Occasion::Start(request) => receipt = Receipt::find(transaction, request).await?,
             Occasion::Takeover(request) => {
@@ -150,11 +145,8 @@ impl Waker {
     pub(super) async fn read_starting_point(
         &self,
         transaction: &Transaction,
-        facts @ Facts { tenant, timeline, slot, .. }: &Facts,
+        Facts { tenant, timeline, slot, .. }: &Facts,
     ) -> Result<StartingPoint> {
-        if slot.mode == ComputeMode::Replica {
-            return self.wake_writer_for_replica(facts).await.map(StartingPoint::Replica);
-        }
         if let ComputeMode::ReadAt(position) = slot.mode {
             // The password shows that a controller found this to be the end of a saved record, so no
             // acceptor is asked. But garbage collection may have dropped it since.

@@ -184,13 +184,8 @@ impl Waker {
             Some(spec) => spec.clone(),
             None => self.read_spec(launch, options).await?,
         };
-        let start = async {
-            match plan.mode {
-                ComputeMode::Replica => Box::pin(self.start_replica(plan, spec)).await,
-                _ => self.computes.host(compute).start(spec).await,
-            }
-        };
-        let error = match self.nodes.unless_down(compute.host, start).await {
+        let host = self.computes.host(compute);
+        let error = match self.nodes.unless_down(compute.host, host.start(spec)).await {
             Ok(info) => return Ok(Outcome::Running(info)),
             Err(error) => error,
         };

@@ -9,7 +9,7 @@ use silt_wire::protocol::gateway;
 
 use super::{ComputePlan, WAKE_TIMEOUT, Waker, plan};
 use crate::branches::BranchPath;
-use crate::branches::logins::{LoginPolicy, login_to};
+use crate::branches::logins::LoginPolicy;
 use crate::branches::sanitizing::check_login;
 use crate::rows::{Branch, Compute, Sanitized, Slot, Tenant, Timeline, Transaction};
 
@@ -44,7 +44,7 @@ impl Waker {
         let must_wait = match mode {
             ComputeMode::Writer => branch.change.is_some(),
             // To finish a change takes a majority of acceptors, and a reader needs none.
-            ComputeMode::ReadAt(_) | ComputeMode::Replica => branch.is_reserved(),
+            ComputeMode::ReadAt(_) => branch.is_reserved(),
         };
         if must_wait {
             return Ok(Err(branch));
@@ -66,7 +66,12 @@ impl Waker {
         if self.version.current() < Some(ClusterVersion::LARGE_TENANTS) {
             return;
         }
-        let login = login_to(tenant, branch, Login::OWNER_ROLE, plan.mode);
+        let login = Login {
+            role: Login::OWNER_ROLE.into(),
+            tenant: tenant.facts.name.clone(),
+            branch: branch.name.clone(),
+            mode: plan.mode,
+        };
         let (timeline, compute) = (Some(&plan.timeline), Some(plan.compute.clone()));
         let Ok(lookup) = self.lookup_of(tenant, branch, timeline, compute, &login) else { return };
         for node in self.logins.first_gateways(branch, plan.compute.host) {
@@ -100,8 +105,6 @@ impl Waker {
             placement: compute.map(|it| it.placement()),
             stops: Some(branch.stops),
             is_app_ordinary: LoginPolicy::of(tenant, branch, mode).is_app_ordinary,
-            password_epoch: (self.version.current() >= Some(ClusterVersion::PRIMARIES))
-                .then(|| branch.password_epoch()),
         })
     }
 

@@ -30,7 +30,7 @@ impl Waker {
         let (mut avoid, mut declined, mut refusals) = (Vec::new(), Vec::new(), Vec::new());
         let gateway = match occasion {
             Occasion::Login { gateway, .. } => Some(gateway),
-            Occasion::Start(_) | Occasion::Takeover(_) | Occasion::Replica { .. } => None,
+            Occasion::Start(_) | Occasion::Takeover(_) => None,
         };
         let is_gateway_in_url = self.logins.gateway_address.is_none();
         let (controller, mut postgres) = (Some(self.nodes.me()), None);

@@ -61,7 +61,7 @@ impl Waker {
     ) -> Result<ComputeSpec> {
         // These name every field, so that a new one cannot be left out of the message.
         let LoginPolicy { has_superuser, is_app_ordinary } = plan.logins;
-        let ComputeConfig { is_fork, is_protected, options, settings } = plan.config.clone();
+        let ComputeConfig { is_fork, is_protected } = plan.config;
         let (id, mode) = (plan.compute.id, plan.mode);
         let hours_old = if planted::is_on("hours-pass-at-once") { 13 } else { 0 };
         let issued_at = self.history.clocks.date_of_issue() - Duration::from_hours(hours_old);
@@ -80,13 +80,10 @@ impl Waker {
             mode,
             is_fork,
             is_protected,
-            options,
-            settings,
             has_superuser,
             is_app_ordinary,
             follows_origins: true,
             logs_unlogged_changes: version >= ClusterVersion::FAITHFUL_COPIES,
-            keeps_tally: is_fork && version >= ClusterVersion::PRIMARIES,
             is_disposable: false,
             released_claim: Term(0),
             may_decline,
@@ -98,7 +95,6 @@ impl Waker {
             stand_ins,
             near_servers: self.shards.servers_beside(host),
             token,
-            replica_start: None,
         })
     }
 }

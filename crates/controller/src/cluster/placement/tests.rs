@@ -198,9 +198,8 @@ fn a_shard_fails_over_to_the_server_that_was_second_in_its_route() {
 #[test]
 fn the_shards_of_one_owner_go_to_different_servers_and_each_to_its_standby() {
     let mut roster = roster_of(Role::PageServer, &[("a", 0), ("b", 0), ("c", 0), ("d", 0)]);
-    let before = owners_after_split(&roster, &[name("a")], 12);
+    let before = ["a", "b", "c", "d"].map(name).repeat(3);
     let counts = |owners: &[_]| ["a", "b", "c", "d"].map(|it| count_of(name(it), owners));
-    assert_eq!((before[0], counts(&before)), (name("a"), [3; 4]));
     let planned = Vec::from_iter((0..20).map(|it| routes(&roster, TenantId(it), &before)));
     hear(&mut roster, Role::PageServer, "a", |node| node.health = Health::Down);
     for (tenant, routes) in (0..).map(TenantId).zip(planned) {

@@ -70,7 +70,6 @@ pub fn fork(
     }
     let timeline = point.timeline.child(point.position);
     let time_to_live = wanted.ttl_seconds.map(Duration::from_secs);
-    let epoch = parent.epoch_for_forks();
     let mut branch = Branch {
         label: wanted.label.clone(),
         has_superuser: parent.grants_superuser()
@@ -82,7 +81,6 @@ pub fn fork(
         dated_early_by: now.cluster.since(created_at),
         ..new_branch(&wanted.name, &timeline, created_at)
     };
-    branch.inherit_epoch(epoch);
     branch.safeguards.is_by_forks_only = caller.is_forks_only;
     branch.safeguards.made_by = caller.source.and(Some(caller.token));
 

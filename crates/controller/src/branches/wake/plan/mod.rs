@@ -7,7 +7,7 @@ mod fork;
 mod tests;
 
 use silt_api::Timestamp;
-use silt_base::{BranchOptions, ComputeId, Error, Generation, Membership, Result, TenantSettings};
+use silt_base::{ComputeId, Error, Generation, Membership, Result};
 use silt_wire::ComputeMode;
 
 pub use self::fork::{ForkPlan, fork};
@@ -48,8 +48,6 @@ pub struct ComputeConfig {
     pub is_fork: bool,
     /// A protected fork gives way after the others.
     pub is_protected: bool,
-    pub options: BranchOptions,
-    pub settings: TenantSettings,
 }
 
 /// How a compute's pages are divided. Which page server has each shard is only a hint, and is
@@ -66,23 +64,17 @@ pub struct NewLease {
     pub slot: Slot,
     /// Whether the plan gives the timeline its first acceptors.
     pub is_first_writer: bool,
-    /// Whether the plan is for a replica whose writer could not be woken.
-    pub lacks_writer: bool,
 }
 
 impl ComputePlan {
     fn new(facts: &Facts, timeline: Timeline, compute: Compute) -> Self {
         let (Facts { tenant, branch, .. }, mode) = (facts, compute.mode());
         assert_eq!(mode, facts.slot.mode, "a slot has computes of one mode");
+        let is_protected = branch.safeguards.is_protected;
         Self {
             mode,
             logins: LoginPolicy::of(tenant, branch, mode),
-            config: ComputeConfig {
-                is_fork: branch.is_fork(),
-                is_protected: branch.safeguards.is_protected,
-                options: branch.options,
-                settings: tenant.settings.clone(),
-            },
+            config: ComputeConfig { is_fork: branch.is_fork(), is_protected },
             shards: ShardMap { count: timeline.tenant.shard_count },
             label: facts.path().to_string(),
             timeline,
@@ -104,7 +96,7 @@ impl ComputePlan {
 pub fn check_room(tenant: &Tenant, branch: &Branch, mode: ComputeMode) -> Result<()> {
     match mode {
         ComputeMode::Writer => tenant.check_room_to_write(branch.is_production()),
-        ComputeMode::ReadAt(_) | ComputeMode::Replica => Ok(()),
+        ComputeMode::ReadAt(_) => Ok(()),
     }
 }
 
@@ -134,7 +126,6 @@ fn check_rights(facts: &Facts, occasion: Occasion<'_>) -> Result<()> {
             request.caller.require_access(branch)?;
             check_room(tenant, branch, ComputeMode::Writer)
         }
-        Occasion::Replica { .. } => check_room(tenant, branch, ComputeMode::Writer),
         Occasion::Login { role, proven, mode, .. } => {
             check_room(tenant, branch, mode)?;
             check_login(tenant, branch, timeline, role, mode)?;
@@ -150,7 +141,6 @@ fn check_rights(facts: &Facts, occasion: Occasion<'_>) -> Result<()> {
 fn has_stopped_since(Facts { branch, receipt, .. }: &Facts, occasion: Occasion<'_>) -> bool {
     match occasion {
         Occasion::Login { stops, .. } => stops.is_some_and(|seen| seen != branch.stops),
-        Occasion::Replica { stops } => stops != branch.stops,
         // It has a receipt only once it has been answered.
         Occasion::Start(_) => receipt.is_some(),
         Occasion::Takeover(_) => {
@@ -171,25 +161,14 @@ pub fn new_compute(
     let own = &facts.timeline;
     let fork_of = own.parent.map(|_| own.tenant.id);
     let hints = PlacementHints { fork_of, postgres: Some(own.tenant.postgres), ..hints };
-    // A replica takes its processors and its memory from another host than its writer's, if it can.
-    let apart = match start {
-        StartingPoint::Replica(Some(writers)) => hosts::host(
-            roster,
-            PlacementHints { avoid: &[hints.avoid, &[writers]].concat(), ..hints },
-        )
-        .ok(),
-        _ => None,
-    };
-    let host = &apart.map_or_else(|| hosts::host(roster, hints), Ok)?.row;
+    let host = &hosts::host(roster, hints)?.row;
     let id = ComputeId::generate();
-    let lacks_writer = matches!(start, StartingPoint::Replica(None));
     let (mut timeline, pin) = match start {
         StartingPoint::Head(verified) => (verified.into_row(), None),
         StartingPoint::Past(point) => {
             let pin = point.pin(Holder(id.0));
             (point.timeline, Some(pin))
         }
-        StartingPoint::Replica(_) => (own.clone(), None),
     };
     let compute = Compute {
         id,
@@ -199,7 +178,6 @@ pub fn new_compute(
         pin,
         created_at: Timestamp::now(),
         is_for_a_run: hints.is_for_a_run,
-        is_replica: facts.slot.mode == ComputeMode::Replica,
     };
     let is_first_writer = compute.mode() == ComputeMode::Writer && timeline.membership.is_none();
     if is_first_writer {
@@ -211,6 +189,6 @@ pub fn new_compute(
     let mut slot = facts.slot.clone();
     let former = slot.current.replace(compute.clone());
     slot.deposed.extend(former);
-    let new_lease = Some(NewLease { slot, is_first_writer, lacks_writer });
+    let new_lease = Some(NewLease { slot, is_first_writer });
     Ok(ComputePlan { new_lease, ..ComputePlan::new(facts, timeline, compute) })
 }

@@ -16,7 +16,6 @@ use crate::rollback::Verified;
 use crate::rows::{Eras, Now, Overuse, Policy, Receipt, RequestId, Sanitized, TenantFacts};
 
 const PAST: Lsn = Lsn(200);
-const REPLICA: ComputeMode = ComputeMode::Replica;
 const WRITER: ComputeMode = ComputeMode::Writer;
 const READER: ComputeMode = ComputeMode::ReadAt(PAST);
 
@@ -40,7 +39,6 @@ fn facts(mode: ComputeMode) -> Facts {
         created_at: Timestamp(0),
         is_being_deleted: false,
         policy: Policy::default(),
-        settings: Default::default(),
     };
     let timeline = Timeline::first(tenant.facts.clone(), Lsn(100));
     let (branch, slot) =
@@ -69,7 +67,6 @@ fn plan_new(facts: &Facts, roster: &Roster) -> Result<ComputePlan> {
     let start = match facts.slot.mode {
         ComputeMode::Writer => StartingPoint::Head(Verified::being_made(facts.timeline.clone())),
         ComputeMode::ReadAt(_) => StartingPoint::Past(point(&facts.timeline)),
-        ComputeMode::Replica => StartingPoint::Replica(Some(name("a-host"))),
     };
     new_compute(facts, start, roster, PlacementHints::default())
 }
@@ -188,7 +185,6 @@ fn a_compute_has_the_same_rights_whether_it_is_new_or_recorded() {
         (WRITER, &[restored],                [false,   true,    false, false]),
         (WRITER, &[superuser],               [false,   false,   false, false]),
         (READER, &[],                        [false,   true,    false, false]),
-        (REPLICA, &[],                       [false,   false,   false, false]),
         (WRITER, &[forked],                  [false,   true,    true,  false]),
         (WRITER, &[forked, superuser],       [true,    false,   true,  false]),
         (WRITER, &[forked, never_sanitized], [false,   false,   true,  false]),
@@ -203,12 +199,7 @@ fn a_compute_has_the_same_rights_whether_it_is_new_or_recorded() {
         for plan in [new, recorded_compute(&facts, login).unwrap().unwrap()] {
             assert_eq!(plan.mode, mode, "row {row}");
             assert_eq!(plan.logins, LoginPolicy { has_superuser, is_app_ordinary }, "row {row}");
-            let (options, settings) = Default::default();
-            assert_eq!(
-                plan.config,
-                ComputeConfig { is_fork, is_protected, options, settings },
-                "row {row}"
-            );
+            assert_eq!(plan.config, ComputeConfig { is_fork, is_protected }, "row {row}");
             assert_eq!(plan.shards, ShardMap { count: 2 }, "row {row}");
         }
     }
@@ -222,19 +213,13 @@ fn only_a_first_writer_chooses_acceptors_and_only_a_reader_pins() {
         (WRITER, &[],        3,    None,       0),
         (WRITER, &[running], 0,    None,       1),
         (READER, &[],        0,    Some(PAST), 0),
-        (REPLICA, &[],       0,    None,       0),
     ];
     for (row, &(mode, changes, acceptors, pin, deposed)) in table.iter().enumerate() {
         let plan = plan_new(&facts_after(mode, changes), &roster()).unwrap();
         assert_eq!(plan.first_members().map_or(0, |it| it.members.len()), acceptors, "row {row}");
         assert_eq!(plan.timeline.announcement.is_some(), mode == WRITER, "row {row}");
         assert_eq!(plan.compute.pin.map(|it| it.position), pin, "row {row}");
-        // The replica's writer is on the first.
-        assert_eq!(
-            plan.compute.host,
-            name(if mode == REPLICA { "b-host" } else { "a-host" }),
-            "row {row}"
-        );
+        assert_eq!(plan.compute.host, name("a-host"), "row {row}");
         let slot = plan.new_lease.unwrap().slot;
         assert_eq!((slot.current.unwrap().id, slot.deposed.len()), (plan.compute.id, deposed));
     }
