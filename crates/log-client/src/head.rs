@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use silt_base::{Generation, Lsn, Member, Result, Term};
 use silt_consensus::quorum::{self, Statuses};
-use silt_consensus::{Goal, Status, TermLsn, TimelineState, UnsavedCommits, WriterNews};
+use silt_consensus::{Goal, Status, TermLsn, UnsavedCommits, WriterNews};
 
 use crate::Log;
 
@@ -16,10 +16,6 @@ pub struct Head {
     /// With the term that wrote up to there.
     pub saved: TermLsn,
     pub unsaved: UnsavedCommits,
-    /// Where the last asynchronous commit ends of which an acceptor has been told, or zero.
-    pub asynchronous_commit: Lsn,
-    /// Whether no writer can ever add to it.
-    pub is_sealed: bool,
     /// Whether an acceptor remembers that the writer has changed an unlogged relation, and not saved it.
     pub has_unlogged_changes: bool,
     /// No writer had been elected in a later term.
@@ -40,8 +36,6 @@ impl From<Lsn> for Head {
         Self {
             saved,
             unsaved,
-            asynchronous_commit: Lsn::ZERO,
-            is_sealed: false,
             has_unlogged_changes: false,
             term,
             generation,
@@ -108,10 +102,7 @@ impl Log {
         let with_author = Some(operation.term_lsn()).filter(|it| it.position == position);
         let remembers =
             |it: &Member| statuses.get(it).is_some_and(|it| it.news != WriterNews::UNKNOWN);
-        let asynchronous = statuses.values().filter_map(|it| it.news.asynchronous_commit());
         Ok(Head {
-            asynchronous_commit: asynchronous.max().unwrap_or_default(),
-            is_sealed: operation.timeline_state() != TimelineState::Open,
             saved: with_author.unwrap_or(position.into()),
             unsaved: UnsavedCommits::beyond(position, operation.membership(), statuses),
             has_unlogged_changes: statuses.values().any(|it| it.news.has_unlogged_changes()),

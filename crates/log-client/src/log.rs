@@ -316,12 +316,7 @@ impl Log {
 
     /// Follows the committed log from `from`, which is a record's end.
     pub fn reader(&self, from: Lsn, objects: Objects) -> Reader {
-        Reader::new(self.clone(), from, Some(objects))
-    }
-
-    /// Like [`Self::reader`], but WAL that the acceptors have moved to the archive is `NotKept`.
-    pub fn follower(&self, from: Lsn) -> Reader {
-        Reader::new(self.clone(), from, None)
+        Reader::new(self.clone(), from, objects)
     }
 
     pub(crate) fn client(&self, node: NodeName, timeout: Duration) -> protocol::Client {

@@ -28,8 +28,7 @@ const GIANT_HEDGE: Duration = Duration::from_secs(1);
 
 pub struct Reader {
     log: Log,
-    /// `None` on a node that has no object storage, and so cannot read the archive.
-    objects: Option<Objects>,
+    objects: Objects,
     position: Lsn,
     known_commit: Lsn,
     bytes_max: usize,
@@ -72,7 +71,7 @@ impl Found {
 }
 
 impl Reader {
-    pub(crate) fn new(log: Log, position: Lsn, objects: Option<Objects>) -> Self {
+    pub(crate) fn new(log: Log, position: Lsn, objects: Objects) -> Self {
         Self {
             log,
             objects,
@@ -144,15 +143,13 @@ impl Reader {
     }
 
     async fn read_archive(&mut self) -> Result<Option<Bytes>> {
-        let Some(objects) = &self.objects else { return Ok(None) };
-        self.archived = archive::list(objects, self.log.tenant, self.log.timeline).await?;
+        self.archived = archive::list(&self.objects, self.log.tenant, self.log.timeline).await?;
         self.read_listed().await
     }
 
     /// Tries each listed object that holds the position. Overlapping ones cover for a bad one.
     async fn read_listed(&mut self) -> Result<Option<Bytes>> {
         let (Log { timeline, .. }, position) = (&self.log, self.position);
-        let Some(objects) = &self.objects else { return Ok(None) };
         let mut failure = None;
         for (range, path) in
             self.archived.iter().rev().filter(|(range, _)| range.contains(&position))
@@ -162,7 +159,7 @@ impl Reader {
                 self.withheld = length;
                 return Ok(Some(Bytes::new()));
             }
-            match archive::get(objects, *timeline, range, path).await {
+            match archive::get(&self.objects, *timeline, range, path).await {
                 Ok(log) => return Ok(Some(log.slice(position.since(range.start) as usize..))),
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => failure = Some(error),

@@ -18,7 +18,6 @@ use std::time::Duration;
 use silt_base::{Member, Membership, Result};
 use silt_objects::Objects;
 use silt_wire::Node;
-use tokio::sync::Semaphore;
 
 use crate::Options;
 use crate::engine::Engine;
@@ -33,7 +32,6 @@ pub struct BackgroundTasks {
     /// No report to the catalog, by this process or an earlier one on this copy of the disk, has
     /// named a higher sequence. Nobody else reports, so a higher mark there is of another copy.
     highest_report: AtomicU64,
-    archive_turns: Semaphore,
 }
 
 impl BackgroundTasks {
@@ -47,7 +45,6 @@ impl BackgroundTasks {
             engine: engine.clone(),
             objects: OnceLock::new(),
             highest_report: engine.store.mark().sequence.into(),
-            archive_turns: Semaphore::new(offload::ARCHIVE_TURNS),
         }
     }
 

@@ -13,7 +13,6 @@ use tokio::sync::mpsc::Sender;
 use tokio::time::sleep;
 
 use super::BackgroundTasks;
-use super::trim::DueTrim;
 use crate::metrics::METRICS;
 use crate::store::{Holding, LogId, Task};
 
@@ -31,7 +30,7 @@ const HEAD_PATIENCE: Duration = Duration::from_secs(1);
 const FILLING_PERCENT: u64 = 25;
 
 impl BackgroundTasks {
-    pub(super) async fn report_logs(&self, trims: Sender<DueTrim>) -> Result<()> {
+    pub(super) async fn report_logs(&self, trims: Sender<(Holding, Lsn)>) -> Result<()> {
         let mut last_reported: HashMap<LogId, Instant> = HashMap::new();
         loop {
             sleep(TICK).await;
@@ -81,16 +80,20 @@ impl BackgroundTasks {
         }
     }
 
-    async fn report(&self, batch: &[(Holding, bool)], trims: &Sender<DueTrim>) -> Result<()> {
+    async fn report(
+        &self,
+        batch: &[(Holding, bool)],
+        trims: &Sender<(Holding, Lsn)>,
+    ) -> Result<()> {
         let reports = batch.iter().map(|(holding, wants_upload)| describe(holding, *wants_upload));
         let control = self.node.control().with_timeout(CALL_TIMEOUT);
         let advice = control.report_logs(self.me(), reports.collect()).await?;
         let checks = batch.iter().zip(advice).map(|((holding, _), advice)| async move {
             let is_safe = !matches!(advice, LogAdvice::Unknown) || self.was_deleted(holding).await;
-            if let LogAdvice::Keep { uploaded, needed_from, .. } = advice
+            if let LogAdvice::Keep { uploaded, .. } = advice
                 && uploaded.min(holding.status.commit) > holding.status.trimmed
             {
-                trims.try_send(DueTrim { holding: holding.clone(), uploaded, needed_from }).ok();
+                trims.try_send((holding.clone(), uploaded)).ok();
             }
             let leave = self.leave(holding, &advice).await;
             let tasks = is_safe.then(|| self.tasks_for(holding, advice));
@@ -131,32 +134,27 @@ impl BackgroundTasks {
         let Holding { start, ref status, offloaded, .. } = *holding;
         let request =
             |membership, action| Task::Request(Request::lone(self.me(), start, membership, action));
-        let forget = |is_needless: bool, needed_from| {
-            (is_needless && offloaded > Lsn::ZERO).then(|| self.drop_archive(holding, needed_from))
+        let forget = |is_needless: bool| {
+            (is_needless && offloaded > Lsn::ZERO).then(|| self.drop_archive(holding))
         };
         match advice {
             LogAdvice::Unknown => {
-                [Some(request(status.membership.clone(), Action::Delete)), forget(true, None)]
+                [Some(request(status.membership.clone(), Action::Delete)), forget(true)]
             }
-            LogAdvice::Keep { uploaded, membership, needed_from } => {
+            LogAdvice::Keep { uploaded, membership } => {
                 let is_newer = membership.generation > status.membership.generation;
                 let configure = is_newer.then(|| request(membership.into(), Action::Configure));
-                [configure, forget(uploaded >= offloaded, needed_from)]
+                [configure, forget(uploaded >= offloaded)]
             }
         }
     }
 
     /// The controller deletes archived log after each upload, but ours may have arrived later.
     /// The caller has the catalog's word on that upload, or [`Self::was_deleted`].
-    fn drop_archive(
-        &self,
-        &Holding { id, offloaded, .. }: &Holding,
-        needed_from: Option<Lsn>,
-    ) -> Task {
-        let needless = offloaded.min(needed_from.unwrap_or(Lsn::MAX));
+    fn drop_archive(&self, &Holding { id, offloaded, .. }: &Holding) -> Task {
         let objects = self.objects().cloned();
         tokio::spawn(async move {
-            archive::discard_before(&objects?, id.tenant, id.timeline, needless).await
+            archive::discard_before(&objects?, id.tenant, id.timeline, offloaded).await
         });
         Task::ForgetOffloaded(offloaded)
     }

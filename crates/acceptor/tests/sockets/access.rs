@@ -10,7 +10,6 @@ use silt_wire::{ComputeMode, Principal, Role, channel};
 use crate::group::{Group, START, Timeline, name, until};
 
 const VOTE: Action = Action::Vote { term: Term(9), intent: Intent::Write };
-const COMMIT: Action = Action::Commit { term: Term(1), position: START };
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_compute_reaches_its_own_timeline_and_its_parent_up_to_the_fork() {
@@ -20,9 +19,8 @@ async fn a_compute_reaches_its_own_timeline_and_its_parent_up_to_the_fork() {
     until("it has it all", async || group.serves_all(0, &parent).await).await;
     (child.tenant, child.spec.start) = (parent.tenant, START + 100);
 
-    let [writer, reader, replica] =
-        [ComputeMode::Writer, ComputeMode::ReadAt(START + 100), ComputeMode::Replica]
-            .map(|mode| child.compute(vec![parent.spec.clone()], mode, Duration::ZERO));
+    let [writer, reader] = [ComputeMode::Writer, ComputeMode::ReadAt(START + 100)]
+        .map(|mode| child.compute(vec![parent.spec.clone()], mode, Duration::ZERO));
     let (gateway, user) = (
         Principal::Node(Role::Gateway),
         Principal::Api { id: silt_base::TokenId::FIRST, tenant: None },
@@ -35,11 +33,6 @@ async fn a_compute_reaches_its_own_timeline_and_its_parent_up_to_the_fork() {
         (&writer, &stranger, Action::Poll, false),
         (&reader, &child, Action::Poll, true),
         (&reader, &child, VOTE, false),
-        (&reader, &child, COMMIT, false),
-        (&replica, &child, COMMIT, true),
-        (&replica, &parent, COMMIT, false),
-        (&replica, &child, VOTE, false),
-        (&replica, &child, Action::Vote { term: Term(10), intent: Intent::Settle }, false),
         (&gateway, &child, Action::Poll, false),
         (&user, &child, VOTE, false),
     ] {

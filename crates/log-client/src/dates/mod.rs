@@ -129,7 +129,7 @@ impl Log {
         self.copy_dates(self, wal, witnesses, objects).await
     }
 
-    /// Call it after storing dates, from [`silt_base::ClusterVersion::PRIMARIES`] on. Now and then it
+    /// Call it after storing dates, from [`silt_base::ClusterVersion::CHECKED_STATE`] on. Now and then it
     /// brings their index up to date. A failure only makes lookups slower.
     pub async fn tend_index_of_dates(&self, objects: &Objects) {
         if rand::random_ratio(1, STORES_PER_INDEX)
