@@ -67,8 +67,6 @@ pub enum Step {
     Stop { branch: String },
     /// Like `Stop`, and checks a fork of the stopped branch before that wakes.
     StopAndFork { branch: String },
-    /// Like `Stop`, by giving the branch another size. It also changes one of the tenant's settings.
-    Resize { branch: String },
     /// Kills a branch's compute. It must follow a commit that wrote.
     Kill { branch: String },
     /// Like `Kill`, while Silt alone runs a statement that changes nothing visible.
@@ -195,7 +193,6 @@ impl Display for Step {
             Self::Delete { branch } => write!(out, "delete {branch}"),
             Self::StopAndFork { branch } => write!(out, "stop-and-fork {branch}"),
             Self::Stop { branch } => write!(out, "stop {branch}"),
-            Self::Resize { branch } => write!(out, "resize {branch}"),
             Self::Kill { branch } => write!(out, "kill {branch}"),
             Self::Interrupt { after_ms, statement } => {
                 write!(out, "interrupt {after_ms} {statement}")
@@ -239,7 +236,6 @@ impl FromStr for Step {
             ["delete", branch] => Self::Delete { branch: branch.into() },
             ["stop-and-fork", branch] => Self::StopAndFork { branch: branch.into() },
             ["stop", branch] => Self::Stop { branch: branch.into() },
-            ["resize", branch] => Self::Resize { branch: branch.into() },
             ["kill", branch] => Self::Kill { branch: branch.into() },
             ["interrupt", after_ms, ..] => {
                 Self::Interrupt { after_ms: number(after_ms)?, statement: rest(2).parse()? }
@@ -277,7 +273,6 @@ fork b2 m1 head
 unmark m1
 delete b1
 stop main
-resize main
 kill main
 interrupt 20 main/d0/1 vacuum t0
 kill-host

@@ -55,10 +55,6 @@ async fn branches_at_random_positions_equal_stock_recovery() {
     let builder = builder.setting("SILT_LOG_UPLOAD_SIZE", "1GiB");
     let cluster = builder.setting("SILT_UNFLUSHED_MEMORY", "8MiB").start().await;
     cluster.silt("tenant create shop --shards 3").await;
-    // An export's checkpoint is at `start`. A writer's is there too, unless it has settings to log
-    // before that, as the tenant's first has.
-    cluster.silt("compute start shop/main").await;
-    cluster.silt("compute stop shop/main --kill").await;
     let start = cluster.lsn("shop/main").await;
     work(&cluster).await;
     let end = cluster.lsn("shop/main").await;

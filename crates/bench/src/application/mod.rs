@@ -30,7 +30,7 @@ pub use model::Model;
 pub use primary::{Pace, Primary};
 pub use prose::Prose;
 pub use script::{Outcome, Script};
-pub use sparse::{Row, SparseTables};
+pub use sparse::SparseTables;
 pub use stalls::Stalls;
 pub use suite::Suite;
 

@@ -40,7 +40,7 @@ impl Row {
     }
 
     /// Its value, after checking that it is this row and the page's only one.
-    pub async fn value(self, session: &Session) -> Result<u64> {
+    async fn value(self, session: &Session) -> Result<u64> {
         let Self { table, page } = self;
         // A bound on the next page would have Postgres read that one too.
         let items = format!("ctid between '({page},0)' and '({page},{})'", u16::MAX);

@@ -12,7 +12,6 @@ mod laggard;
 mod large;
 mod pages;
 mod pr_run;
-mod replica;
 mod start;
 
 use futures::future::LocalBoxFuture;
@@ -34,10 +33,6 @@ pub enum Benchmark {
     Cold(cold::Options),
     /// Run pgbench, against Postgres alone and with synchronous standbys
     Commit(commit::Options),
-    /// Update random rows at 20,000 WAL records a second, and time how far a new replica lags
-    ///
-    /// The replica is cold only on a cluster with a second compute host, as `silt up --compute-hosts 2` has.
-    Replica(replica::Options),
     /// Read random pages from a page server, against a bare TCP server
     Pages(pages::Options),
     /// Ingest a log, against Postgres's crash recovery of the same bytes
@@ -84,7 +79,6 @@ impl Benchmark {
                 Self::Start(options) => start::run(cluster, options).await,
                 Self::Cold(options) => cold::run(cluster, options).await,
                 Self::Commit(options) => commit::run(cluster, options).await,
-                Self::Replica(options) => replica::run(cluster, options).await,
                 Self::Pages(options) => pages::run(cluster, options).await,
                 Self::Ingest(options) => ingest::run(cluster, options).await,
                 Self::Bulk(options) => bulk::run(cluster, options).await,

@@ -166,8 +166,7 @@ impl Generator<'_, '_> {
         let branch = self.branch.clone();
         match self.dice.below(10) {
             0 => self.step(Step::StopAndFork { branch }).await?,
-            1 => self.step(Step::Resize { branch }).await?,
-            2..4 => self.step(Step::Stop { branch }).await?,
+            1..4 => self.step(Step::Stop { branch }).await?,
             4..6 => {
                 self.commit().await?;
                 self.step(Step::Kill { branch }).await?;

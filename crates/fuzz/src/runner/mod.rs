@@ -3,7 +3,6 @@
 mod checks;
 mod connection;
 mod history;
-mod options;
 mod pair;
 mod reference;
 mod sequences;
@@ -23,7 +22,6 @@ use tokio_postgres::error::SqlState;
 
 use self::connection::Answer;
 use self::history::Mark;
-use self::options::Options;
 use self::pair::{Pair, Session};
 use self::reference::Reference;
 use self::sequences::After;
@@ -33,7 +31,6 @@ use crate::schema::{CONTROL_DATABASE, TENANT};
 use crate::script::{Header, SessionId, Statement, Step};
 use crate::tally::Tally;
 
-const STOP: &str = "compute stop";
 const COMPUTE_HOST: &str = "compute-1";
 /// Both sides would agree on these errors, and the statement would test nothing.
 const MISTAKES: [SqlState; 3] =
@@ -49,7 +46,6 @@ pub struct Runner<'a> {
     marks: BTreeMap<String, Mark>,
     /// The branches whose unlogged relations are surely as a clean stop saved them.
     unchanged: BTreeSet<String>,
-    options: Options,
     pub steps: u64,
     pub tally: Tally,
 }
@@ -71,7 +67,6 @@ impl<'a> Runner<'a> {
             branches: BTreeMap::new(),
             marks: BTreeMap::new(),
             unchanged: BTreeSet::new(),
-            options: Options::default(),
             steps: 0,
             tally: Tally::default(),
         };
@@ -127,11 +122,9 @@ impl<'a> Runner<'a> {
                 self.silt(&format!("branch delete {TENANT}/{branch}")).await?;
                 self.forget_sessions(&branch);
                 self.branches.remove(&branch);
-                self.options.forget(&branch);
             }
-            Step::Stop { branch } => self.stop(&branch, STOP, false).await?,
-            Step::StopAndFork { branch } => self.stop(&branch, STOP, true).await?,
-            Step::Resize { branch } => self.resize(&branch).await?,
+            Step::Stop { branch } => self.stop(&branch, false).await?,
+            Step::StopAndFork { branch } => self.stop(&branch, true).await?,
             Step::Kill { branch } => self.kill(&branch).await?,
             Step::Interrupt { after_ms, statement } => self.interrupt(after_ms, statement).await?,
             Step::KillHost => {
@@ -189,8 +182,7 @@ impl<'a> Runner<'a> {
         Ok(expectations.iter().all(|expectation| expectation.answer.is_success()))
     }
 
-    /// `command` is the one that stops the branch whose name follows it.
-    async fn stop(&mut self, branch: &str, command: &str, forks: bool) -> Result<()> {
+    async fn stop(&mut self, branch: &str, forks: bool) -> Result<()> {
         let admin_url = self.silt(&format!("url {TENANT}/{branch} --admin")).await?;
         let pair = named(&self.branches, branch)?;
         unlogged::fill_sentinel(pair).await?;
@@ -198,7 +190,7 @@ impl<'a> Runner<'a> {
         let control = pair.connect_to_silt(CONTROL_DATABASE).await?;
         let read_at = control.value("select pg_current_wal_insert_lsn()").await?;
         drop(control);
-        self.silt(&format!("{command} {TENANT}/{branch}")).await?;
+        self.silt(&format!("compute stop {TENANT}/{branch}")).await?;
         self.forget_sessions(branch);
         self.reference_of(branch)?.stop()?;
         self.unchanged.insert(branch.into());
@@ -206,7 +198,6 @@ impl<'a> Runner<'a> {
             self.fork_stopped(branch).await?;
         }
         self.reference_of(branch)?.start()?;
-        self.check_options(branch).await?;
         sequences::align(&self.branches[branch], After::CleanStop).await?;
         sizes.check_after_exits(&self.branches[branch], &admin_url, &read_at).await
     }
@@ -246,7 +237,6 @@ impl<'a> Runner<'a> {
         self.reference_of(branch)?.restart().await?;
         self.unchanged.remove(branch);
         self.forget_sessions(branch);
-        self.check_options(branch).await?;
         sequences::align(&self.branches[branch], After::Crash).await
     }
 

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use silt_base::Lsn;
 
 use super::chains::{Chains, Write};
-use super::{Highest, Promise, Verdict, replicas};
+use super::{Highest, Promise, Verdict};
 use crate::record::*;
 
 /// Somebody saw that a lane's newest write was `tip`.
@@ -40,7 +40,6 @@ impl Sighting {
         match self.how {
             How::Acknowledged | How::Read(Source::Writer(_)) => Promise::SavedCommitsSurvive,
             How::Read(Source::Past(_)) => Promise::ExactReads,
-            How::Read(Source::Replica { .. }) => Promise::ReplicasShowAPrefix,
             How::Inherited(_) => Promise::ExactBranches,
         }
     }
@@ -75,7 +74,6 @@ pub fn judge(events: &[Event], chains: &Chains, verdict: &mut Verdict) {
             }) => see(branch, lane, id, How::Acknowledged),
             Operation::Read { branch, source, ref lanes, stock } => {
                 judge_contents(chains, branch, span, lanes, stock, verdict);
-                let source = replicas::with_its_own_evidence(source, lanes, chains);
                 lanes.iter().for_each(|lane| see(branch, lane.lane, lane.tip, How::Read(source)));
             }
             Operation::Fork { branch, parent, asked, forked_at } => {
@@ -196,9 +194,6 @@ impl<'a> History<'a> {
                         && known.before(span.start) == Some(depth + 1)
                         && shown.before(span.start) <= Some(depth);
                     !is_stale || is_still_committing
-                }
-                How::Read(Source::Replica { fresh_as_of, .. }) => {
-                    known.before(fresh_as_of) <= Some(depth)
                 }
                 How::Inherited(Fork { asked: None, .. }) => !is_stale,
                 _ => true,

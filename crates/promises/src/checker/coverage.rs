@@ -26,8 +26,6 @@ const NEEDED: [&str; 15] = [
     "calls of the log",
     "forwarders that term ports served",
 ];
-/// These are needed too, unless the cluster's version had no replicas.
-const REPLICA_AUDITS: &str = "audits of replicas";
 
 pub fn judge(events: &[Event], verdict: &mut Verdict) {
     let is_examined = |event: &&Event| matches!(event.operation, Operation::Recovery { .. });
@@ -40,9 +38,7 @@ pub fn judge(events: &[Event], verdict: &mut Verdict) {
     }
     let during = events.iter().filter(|event| load.contains(event.span));
     let kinds: HashSet<_> = during.filter_map(|event| kind_of(&event.operation)).collect();
-    let is_too_old = |event: &Event| matches!(&event.operation, Operation::Failed { error, .. } if error.contains("silt upgrade finish"));
-    for kind in NEEDED.into_iter().chain((!events.iter().any(is_too_old)).then_some(REPLICA_AUDITS))
-    {
+    for kind in NEEDED {
         let complaint = format_args!("no {kind} succeeded under load");
         verdict.expect(Promise::ServiceReturns, kinds.contains(kind), load, complaint);
     }
@@ -61,7 +57,6 @@ pub fn kind_of(operation: &Operation) -> Option<&'static str> {
         },
         Operation::Read { source: Source::Writer(_), .. } => "audits",
         Operation::Read { source: Source::Past(_), .. } => "audits of the past",
-        Operation::Read { source: Source::Replica { .. }, .. } => REPLICA_AUDITS,
         Operation::Fork { asked: None, .. } => "forks at the head",
         Operation::Fork { .. } => "forks in the past",
         Operation::Delete { .. } => "deletions and rewinds",
@@ -69,15 +64,12 @@ pub fn kind_of(operation: &Operation) -> Option<&'static str> {
         Operation::Takeover { .. } => "takeovers",
         Operation::Repeat { .. } => "repeated requests",
         Operation::Truncations { .. } => "series of truncations",
-        Operation::Split { .. } => "splits",
         Operation::Stay { problem: None } => "stays on new forks",
         Operation::Nap(_) => "stops with unlogged rows",
-        Operation::Changes(_) => "streams of changes",
         Operation::AsynchronousCommit { .. } => "forks after asynchronous commits",
         Operation::Lookup { .. } => "lookups",
         Operation::Trespass { way: Trespass::ReadOnlyUrl, .. } => "writes to the past",
         Operation::Trespass { .. } => "uses of an old password",
-        Operation::RoleLogin { .. } => "logins with a role's password",
         Operation::Time { .. } => "times",
         Operation::Page(_) => "pages",
         Operation::Log { .. } => "calls of the log",

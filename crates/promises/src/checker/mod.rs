@@ -4,7 +4,6 @@ mod asynchronous;
 mod branches;
 mod causes;
 mod chains;
-mod changes;
 mod coverage;
 mod endings;
 mod log;
@@ -14,7 +13,6 @@ mod pages;
 mod panics;
 mod plot;
 mod refusals;
-mod replicas;
 mod report;
 mod restarts;
 #[cfg(test)]
@@ -40,11 +38,9 @@ pub enum Promise {
     ExactReads,
     ExactBranches,
     MajorityOrNothing,
-    ReplicasShowAPrefix,
     HistoryIsKept,
     CleanStopsKeep,
     ForksHaveAsynchronousCommits,
-    SlotsGiveSavedCommits,
     FailuresHaveNoEffect,
     NoTrespass,
     ServiceReturns,
@@ -102,12 +98,10 @@ fn judge(events: &[Event], faults: &[Fault], endings: &[Ending]) -> Verdict {
     let chains = Chains::of(events);
     writers::Writers::of(events).judge(events, &mut verdict);
     branches::judge(events, &chains, &mut verdict);
-    replicas::judge(events, &chains, &mut verdict);
     pages::judge(events, &chains, &mut verdict);
     times::judge(events, &chains, &mut verdict);
     log::judge(events, &mut verdict);
     naps::judge(events, faults, &mut verdict);
-    changes::judge(events, &mut verdict);
     endings::judge(endings, faults, &mut verdict);
     asynchronous::judge(events, faults, &mut verdict);
     outages::judge(events, faults, &mut verdict);

@@ -42,11 +42,6 @@ pub fn judge(events: &[Event], chains: &Chains, faults: &[Fault], verdict: &mut 
                 let complaint = format_args!("branch {branch} has vanished");
                 verdict.expect(Promise::SavedCommitsSurvive, is_found, span, complaint);
             }
-            Operation::RoleLogin { branch, is_admitted } => {
-                let complaint =
-                    format_args!("branch {branch} refused the password that a role has");
-                verdict.expect(Promise::SavedCommitsSurvive, is_admitted, span, complaint);
-            }
             Operation::Trespass { branch, way, has_succeeded } => {
                 let complaint = format_args!("branch {branch} was open to {way:?}");
                 verdict.expect(Promise::NoTrespass, !has_succeeded, span, complaint);

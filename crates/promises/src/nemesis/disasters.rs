@@ -30,8 +30,6 @@ const EDITION_FLAG: &str = "--lost-catalog-edition ";
 pub enum Disaster {
     /// Every acceptor is killed, a client then commits, and its host is killed before they return
     LateCommit,
-    /// A replica's replay is paused for longer than a new session waits
-    PausedReplica,
     /// Each controller is cut from the hosts for long: both ways, one way, and from one host
     LongCuts,
     /// One acceptor's machine restarts, and another's disk is lost before it is back
@@ -58,7 +56,6 @@ pub async fn befall(
     let start = now();
     let (kind, nodes) = match disaster {
         Disaster::LateCommit => return black_out_a_commit(cluster, workload, recorder).await,
-        Disaster::PausedReplica => return workload.read_paused_replica().await,
         Disaster::LongCuts => return cut_for_long(cluster, recorder).await,
         Disaster::RebootBesideLostDisk => (FaultKind::LostDisks, reboot(cluster).await?),
         Disaster::OldCatalog => (FaultKind::OldCatalog, lose_the_catalog(cluster).await?),

@@ -10,7 +10,6 @@ mod etcd;
 mod network;
 mod node;
 mod operator;
-mod splits;
 mod starvation;
 mod strike;
 mod upgrade;
@@ -39,8 +38,8 @@ use crate::record::Recorder;
 
 /// Dealt like cards, so that a short run meets most kinds. Others come only when they are asked for.
 #[rustfmt::skip]
-const DECK: [FaultKind; 42] = [
-    AimedKill, AimedKill, AimedPause, AimedPause, KillInSplit, KillInSplit, KillInSplit, KillInSplit,
+const DECK: [FaultKind; 38] = [
+    AimedKill, AimedKill, AimedPause, AimedPause,
     Kill, Kill, Kill, Kill, Pause, Pause, Pause, Slow, Partition, Partition, OneWayPartition,
     OneWayPartition, PacketLoss, EmptyDisk, EmptyDisk, OldDisk, FullDisk, FullDisk, FlippedBits,
     FlippedBits, DamagedObjects, SkewedClock, NoMajority, Blackout, Retirement, Retirement,
@@ -142,9 +141,6 @@ impl<'a> Dealer<'a> {
                 use Kind::{Acceptor, Compute, Controller, Etcd, Gateway};
                 let on_the_way = [Controller, Controller, Compute, Gateway, Acceptor, Etcd];
                 on_the_way.into_iter().flat_map(|kind| cluster.of(kind)).collect()
-            }
-            KillInSplit => {
-                cluster.of(Kind::Pageserver).chain(cluster.of(Kind::Controller)).collect()
             }
             CutFromHosts => cluster.of(Kind::Controller).collect(),
             DamagedCatalog | OldCatalogMember => frail(Kind::Etcd).collect(),

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::cluster::Cluster;
 use super::network::{Barrier, Cut};
 use super::node::{Kind, Node, STOP_PATIENCE};
-use super::{clock, disk, drain, etcd, splits};
+use super::{clock, disk, drain, etcd};
 use crate::cue;
 use crate::record::{Fault, FaultKind, Span, now};
 
@@ -61,11 +61,6 @@ impl<'a> Strike<'a> {
             FaultKind::AimedPause => {
                 self.aim(FaultKind::Pause).await;
                 Some(self.pause(&nodes, None).await)
-            }
-            FaultKind::KillInSplit => {
-                self.kind = FaultKind::Kill;
-                splits::until_next_step(&mut self.random).await;
-                Some(self.kill(&nodes, None).await?)
             }
             FaultKind::NoMajority => Some(self.take_the_majority(&nodes).await?),
             FaultKind::Slow => Some(self.stutter().await),

@@ -24,8 +24,6 @@ pub enum FaultKind {
     AimedKill,
     /// The same for a pause.
     AimedPause,
-    /// A page server or a controller is killed at a step of a split. It is recorded as a kill.
-    KillInSplit,
     Slow,
     Partition,
     OneWayPartition,

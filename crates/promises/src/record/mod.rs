@@ -134,24 +134,14 @@ pub enum Operation {
     Truncations {
         branch: BranchId,
     },
-    /// A tenant was split into this many shards.
-    Split {
-        shards: u8,
-    },
     /// A client tried what it has no right to do, and it succeeded or was refused for that reason.
     Trespass {
         branch: BranchId,
         way: Trespass,
         has_succeeded: bool,
     },
-    /// A login with a role's present password, which was let in or told that the password is wrong.
-    RoleLogin {
-        branch: BranchId,
-        is_admitted: bool,
-    },
     Page(Page),
     Nap(Nap),
-    Changes(Changes),
     /// The rows from 1 to `committed` were committed asynchronously, and a fork was made. It has
     /// `rows` of them, up to `last`. The span covers the newest commit and the fork.
     AsynchronousCommit {
@@ -262,12 +252,6 @@ pub struct Positions {
 pub enum Source {
     Writer(ComputeId),
     Past(Lsn),
-    /// `session` is when the client began to connect. The read must have all that was acknowledged
-    /// before `fresh_as_of`.
-    Replica {
-        session: Time,
-        fresh_as_of: Time,
-    },
 }
 
 /// One lane as a query saw it. All but the tip follow from the chain of writes that ends there.
@@ -290,8 +274,6 @@ pub enum Trespass {
     OldSession,
     /// A login with the old password, begun after a rotation.
     OldPassword,
-    /// A login with a role's own password, begun after a change or a rotation has voided it.
-    OldRolePassword,
     /// A commit through a read-only URL.
     ReadOnlyUrl,
 }
@@ -317,16 +299,6 @@ pub struct Nap {
     /// Forks that were made beside an open session: just after `before`, and just after `after`.
     #[serde(default)]
     pub forks: Option<[Unlogged; 2]>,
-}
-
-/// What a consumer of a logical slot got. Each commit has its place in their order, from 1, and a random id.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Changes {
-    pub branch: BranchId,
-    /// In the order of arrival, over all connections. It ends at the last commit, or long after the faults.
-    pub delivered: Vec<(u64, WriteId)>,
-    /// The ids that the branch had in the end, by their places.
-    pub saved: Vec<WriteId>,
 }
 
 /// An unlogged table as a query saw it, and the value that the query drew from a logged sequence.

@@ -26,8 +26,7 @@ impl Client {
     /// One session makes all the commits, so no crash lies between them.
     async fn seed_and_fork(&mut self, parent: &Branch) -> Result<()> {
         let world = self.world.clone();
-        let connect = Session::connect_and_keep_awake(&world, &parent.url);
-        let session = world.attempt("connect", connect).await?;
+        let session = world.attempt("connect", Session::connect(&world, &parent.url)).await?;
         world.attempt("create tables", session.rows(CREATE)).await?;
         for committed in 1..=COMMITS_PER_PARENT {
             let seed =

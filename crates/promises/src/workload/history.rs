@@ -15,7 +15,7 @@ const PAGE_PAUSE_MS: u64 = 15;
 const HEAD_PAUSE_MS: u64 = 40;
 /// Short, so that one position that cannot be proven saved does not hide those that can.
 const PAGE_PATIENCE: Duration = Duration::from_millis(1500);
-pub const INSISTENT_WRITE: &str = "begin read write; update lanes set depth = depth + 1; commit";
+const INSISTENT_WRITE: &str = "begin read write; update lanes set depth = depth + 1; commit";
 
 impl Client {
     pub async fn query_the_past(mut self) {

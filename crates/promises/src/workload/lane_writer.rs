@@ -61,10 +61,6 @@ impl LaneWriter {
         Ok(writer)
     }
 
-    pub async fn keep_awake(&self, world: &World) -> Result<()> {
-        world.attempt("keep a fork awake", self.session.keep_awake()).await
-    }
-
     pub async fn audit(&mut self, world: &World) -> Result<()> {
         let is_busy = self.branch.name == FIRST_BRANCH && self.lane != MIGRATING_LANE;
         let reach = if is_busy { Reach::Lanes } else { Reach::Everything };

@@ -2,7 +2,6 @@
 
 mod asynchronous;
 mod branches;
-mod changes;
 mod forwarders;
 mod history;
 mod lane_writer;
@@ -13,12 +12,9 @@ mod passwords;
 mod readers;
 mod recovery;
 mod repeats;
-mod replicas;
 mod rewinds;
-mod role_passwords;
 mod runs;
 mod session;
-mod splits;
 mod stays;
 mod truncations;
 mod waiters;
@@ -40,7 +36,7 @@ use tokio_util::task::TaskTracker;
 use self::forwarders::Route;
 use self::lane_writer::LaneWriter;
 pub use self::migrations::Bulk;
-use self::world::{SET_UP_PATIENCE, Shape, World, within};
+use self::world::{SET_UP_PATIENCE, Shape, World};
 use crate::record::{LANES, MIGRATING_LANE, Operation, now};
 
 /// The first is busy, larger than its compute's buffers, and forgets its past almost at once.
@@ -49,7 +45,6 @@ const TENANTS: [Shape; 3] = [
     Shape { slots: 256, shards: 1, history_seconds: 400, pause_ms: 20 },
     Shape { slots: 16, shards: 4, history_seconds: 20, pause_ms: 150 },
 ];
-const BUSIEST_TENANT: usize = 0;
 const SMALLEST_TENANT: usize = 2;
 
 const UNWRITTEN_FORKS: usize = 6;
@@ -112,26 +107,21 @@ impl Workload {
             workload.spawn(tenant, Client::fork_and_delete);
             workload.spawn(tenant, Client::run_pull_requests);
             workload.spawn(tenant, Client::query_the_past);
-            workload.spawn(tenant, Client::read_replicas);
             workload.spawn(tenant, Client::read_pages);
             workload.spawn(tenant, Client::ask_for_heads);
             workload.spawn(tenant, Client::contend_for_logs);
             workload.spawn(tenant, Client::reset_and_restore);
             workload.spawn(tenant, Client::rotate_passwords);
         }
-        workload.spawn(BUSIEST_TENANT, Client::cling_to_replica);
         workload.spawn(SMALLEST_TENANT, Client::repeat_requests);
         workload.spawn(SMALLEST_TENANT, Client::truncate_often);
         workload.spawn(SMALLEST_TENANT, Client::take_naps);
-        (0..TENANTS.len()).for_each(|tenant| workload.spawn(tenant, Client::stream_changes));
         workload.spawn(SMALLEST_TENANT, Client::commit_asynchronously);
         workload.spawn(SMALLEST_TENANT, Client::stop_among_waiters);
         (0..TENANTS.len()).for_each(|tenant| workload.spawn(tenant, Client::fork_early));
         for route in [Route::Direct, Route::Forwarded] {
             workload.spawn(SMALLEST_TENANT, |client| client.read_main(route));
         }
-        workload.spawn(SMALLEST_TENANT, Client::use_role_passwords);
-        workload.spawn(SMALLEST_TENANT, Client::make_replica_lag);
         Ok(workload)
     }
 
@@ -142,7 +132,6 @@ impl Workload {
                 self.spawn(tenant, |client| client.write_to_main(lane));
             }
             self.spawn(tenant, Client::revisit_forks);
-            self.spawn(tenant, Client::split_shards);
         }
     }
 
@@ -184,18 +173,6 @@ impl Workload {
             }
         };
         Ok(async move { drop(writer.commit(&client.world, &mut client.random).await) })
-    }
-
-    /// Audits a replica whose replay is paused, and tries until all the steps of that have been taken.
-    pub async fn read_paused_replica(&mut self) -> Result<()> {
-        let mut client = self.client(SMALLEST_TENANT);
-        let deadline = Instant::now() + SET_UP_PATIENCE;
-        loop {
-            match within(SET_UP_PATIENCE, client.read_paused_replica()).await {
-                Err(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_FOR).await,
-                read => return read,
-            }
-        }
     }
 
     fn client(&mut self, tenant: usize) -> Client {

@@ -38,9 +38,7 @@ impl Client {
     /// Nobody else knows the fork. After any failure its state is unknown, and it is given up.
     async fn nap_on(&mut self, fork: &Branch, may_fork: bool) -> Result<()> {
         let world = self.world.clone();
-        // An idle stop is a clean one, and would leave nothing for the kill to end.
-        let connect =
-            || world.attempt("connect", Session::connect_and_keep_awake(&world, &fork.url));
+        let connect = || world.attempt("connect", Session::connect(&world, &fork.url));
         let mut session = connect().await?;
         world.attempt("create tables", session.rows(CREATE)).await?;
         for _ in 0..NAPS_PER_FORK {

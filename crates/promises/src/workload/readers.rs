@@ -3,7 +3,6 @@
 //! A writer's requests have several statements, so its compute confirms them. The replies to these
 //! are the ones that a forwarder confirms by itself.
 
-use rand::Rng;
 use silt_base::Result;
 
 use super::Client;
@@ -14,7 +13,6 @@ use crate::record::{Operation, Source, now};
 const RECONNECT_PAUSE_MS: u64 = 200;
 /// Well below the 100 ms after which a backend stops leaving its rounds to a forwarder.
 const READ_PAUSE_MS: u64 = 25;
-const AUDITS_PER_BLOCK: u32 = 4;
 
 impl Client {
     pub async fn read_main(mut self, route: Route) {
@@ -34,19 +32,8 @@ impl Client {
         let (session, compute) = world.attempt("connect", connect).await?;
         let statistics = || session.forwarder.as_ref().map(|it| it.statistics());
         let (start, before, source) = (now(), statistics(), Source::Writer(compute));
-        let audit = async |is_in_block| {
-            // A forwarder answers this itself.
-            if is_in_block {
-                world.attempt("begin", session.rows("begin")).await?;
-            }
-            session.audit(&world, main.id, source, Reach::Lanes).await?;
-            if is_in_block {
-                world.attempt("end an audit", session.rows("commit")).await?;
-            }
-            Result::<()>::Ok(())
-        };
         while self.rest(READ_PAUSE_MS).await
-            && audit(self.random.random_ratio(1, AUDITS_PER_BLOCK)).await.is_ok()
+            && session.audit(&world, main.id, source, Reach::Lanes).await.is_ok()
         {}
         if let Some((before, after)) = before.zip(statistics()) {
             let by_term_ports = after.term_ports.count - before.term_ports.count;

@@ -56,6 +56,3 @@ as 'select count(*), sum(value) from stock where value > 0' language sql;
 
 create function stock_by_scan(out items bigint, out total numeric) stable
 as 'select count(*), sum(value) filter (where label = label(batch, item)) from stock' language sql;
-
--- A lock on it holds up a replica's replay, and no client.
-create table hurdle ();

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use futures::{SinkExt, TryStreamExt};
 use silt_base::{Error, ErrorKind, Result};
 use silt_forwarder::Forwarder;
-use silt_wire::protocol::control::Login;
 use tokio::task::JoinHandle;
+use tokio_postgres::SimpleQueryMessage;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Config, SimpleQueryMessage};
 
 use super::forwarders::Route;
 use super::world::World;
@@ -51,40 +50,10 @@ impl Session {
         Self::connect_by(world.forwarders.next_route(), world, url).await
     }
 
-    pub async fn connect_and_keep_awake(world: &World, url: &str) -> Result<Self> {
-        let session = Self::connect(world, url).await?;
-        session.keep_awake().await.map(|()| session)
-    }
-
-    /// A fork sleeps in spite of an idle session, unless that holds something such as this lock.
-    pub async fn keep_awake(&self) -> Result<()> {
-        self.rows("select pg_advisory_lock_shared(0)").await.map(drop)
-    }
-
     pub async fn connect_by(route: Route, world: &World, url: &str) -> Result<Self> {
-        Self::open(route, world, url, |_| ()).await
-    }
-
-    /// Logs in as another role than the URL's, with a password of that role's.
-    pub async fn connect_as(world: &World, url: &str, role: &str, password: &str) -> Result<Self> {
-        let change_role = |config: &mut Config| {
-            let user = config.get_user().unwrap_or_default().replacen(Login::OWNER_ROLE, role, 1);
-            config.user(user).password(password);
-        };
-        Self::open(world.forwarders.next_route(), world, url, change_role).await
-    }
-
-    async fn open(
-        route: Route,
-        world: &World,
-        url: &str,
-        change: impl FnOnce(&mut Config),
-    ) -> Result<Self> {
         let forwarder = world.forwarders.on(route, url).await?;
         let own = forwarder.as_ref().map(|it| format!("{}?sslmode=disable", it.url()));
-        let mut config = own.as_deref().unwrap_or(url).parse().map_err(describe)?;
-        change(&mut config);
-        let connected = config.connect(world.tls.clone());
+        let connected = tokio_postgres::connect(own.as_deref().unwrap_or(url), world.tls.clone());
         let (client, connection) = connected.await.map_err(describe)?;
         Ok(Self { client, connection: tokio::spawn(connection), forwarder })
     }

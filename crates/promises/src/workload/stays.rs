@@ -28,7 +28,6 @@ impl Client {
         let fork = self.fork(&main, None).await?;
         let stay = async {
             let mut first = LaneWriter::open(&world, &fork, 1).await?;
-            first.keep_awake(&world).await?;
             sleep(IDLE).await;
             LaneWriter::open(&world, &fork, 2).await?;
             sleep(IDLE).await;

@@ -3,8 +3,6 @@
 //! It has as many pages as a real one, and so as many keys and directories. It shows nothing about
 //! disks, networks or compression.
 
-mod splits;
-
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -53,11 +51,6 @@ pub struct SparseOptions {
     /// How often all page servers are killed and started beside the writers
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     restarts: u32,
-    /// Then double its shards up to this count beside the writers, and kill an owner in each split
-    ///
-    /// A tenant that is kept stays split.
-    #[arg(long, value_name = "SHARDS", requires = "sparse")]
-    split_to: Option<u8>,
     #[command(flatten)]
     stock: crate::harness::StockOptions,
 }
@@ -94,9 +87,6 @@ pub async fn run(cluster: &Cluster, options: &Options, random: &mut SmallRng) ->
     run.report.distribution("sparse_fork_to_answer_ms", "quiet", quiet);
     run.write_at_full_speed().await?;
     run.fork_beside_writers().await?;
-    if let Some(count) = options.when_sparse.split_to {
-        Box::pin(run.split_beside_writers(count)).await?;
-    }
     run.check_rows().await?;
     let outcome = run.read_from_small_disks().await;
     run.restart_servers(&[]).await?;

@@ -1,7 +1,6 @@
 //! Short histories that are wrong in one way each, beside their nearest right ones.
 
 mod excuses;
-mod replicas;
 
 use silt_base::Lsn;
 
@@ -270,8 +269,6 @@ fn every_trespass_must_fail() {
     let tried = |has_succeeded| Operation::Trespass { branch: MAIN, way, has_succeeded };
     Story::new().then(tried(false)).breaks(&[]);
     Story::new().then(tried(true)).breaks(&[NoTrespass]);
-    let refused = Operation::RoleLogin { branch: MAIN, is_admitted: false };
-    Story::new().then(refused).breaks(&[SavedCommitsSurvive]);
 }
 
 #[test]

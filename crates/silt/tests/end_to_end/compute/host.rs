@@ -146,16 +146,10 @@ async fn not_even_the_superuser_can_change_what_promises_rest_on() {
     let owner = cluster.create_tenant("shop").await;
     let admin = cluster.connect("shop/main --admin").await;
     let pinned = [("fsync", "off"), ("wal_recycle", "on"), ("restart_after_crash", "on")];
-    let mut lines = String::new();
     for (name, value) in pinned.into_iter().chain([("wal_level", "minimal"), ("work_mem", "9MB")]) {
         owner.try_rows(&format!("alter system set {name} = '{value}'")).await.unwrap_err();
-        let refusal = admin.try_rows(&format!("alter system set {name} = '{value}'")).await;
-        assert!(refusal.unwrap_err().contains("silt tenant update --setting"));
-        lines += &format!("{name} = {value}\n");
+        admin.execute(&format!("alter system set {name} = '{value}'")).await;
     }
-    // It can still write the file that the statement would have written.
-    admin.execute(&format!("select lo_from_bytea(7, '{lines}')")).await;
-    admin.execute("select lo_export(7, 'postgresql.auto.conf')").await;
     admin.execute("select pg_reload_conf()").await;
     until("Postgres has reloaded", async || admin.value("show work_mem").await == "9MB").await;
     for (name, refused) in pinned {
@@ -399,4 +393,18 @@ async fn computes_start_whatever_postgres_is_told_to_log() {
     for session in [writer, reader] {
         assert_eq!(session.value("show log_error_verbosity").await, "verbose");
     }
+}
+
+#[tokio::test]
+async fn a_teardown_that_ends_all_other_sessions_meets_none_of_the_hosts() {
+    let cluster = Cluster::start().await;
+    let owner = cluster.create_tenant("shop").await;
+    owner.execute("create role web login; grant web to app").await;
+    let url = cluster.url("shop/main").await.replacen("//app.", "//web.", 1);
+    // The host asks Postgres about this role, and keeps its session for the next login.
+    let _leaked = Session::connect(&url).await;
+    let sweep = "select count(pg_terminate_backend(pid)) from pg_stat_activity \
+        where pid <> pg_backend_pid() and datname is not null";
+    assert_eq!(owner.number(sweep).await, 1);
+    assert_eq!(Session::connect(&url).await.value("select current_user").await, "web");
 }

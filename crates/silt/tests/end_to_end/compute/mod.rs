@@ -2,7 +2,6 @@
 
 mod abuse;
 mod admission;
-mod branch_options;
 mod clean_stops;
 mod copies;
 mod extensions;
@@ -23,7 +22,7 @@ mod machines;
 mod mailboxes;
 mod outages;
 mod pacing;
-pub mod page_cache;
+mod page_cache;
 mod patches;
 mod pipelines;
 mod port_rounds;

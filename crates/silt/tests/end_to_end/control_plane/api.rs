@@ -137,19 +137,3 @@ async fn lists_come_in_pages_and_by_prefix() {
     }
     assert_eq!(pages, ["pr-1 pr-2", "pr-3"]);
 }
-
-#[tokio::test]
-async fn the_list_of_branches_says_which_are_awake() {
-    let shop = Shop::start().await;
-    for name in ["never", "running", "stopped"] {
-        shop.fork(name, "main", None).await.unwrap();
-    }
-    for action in ["start shop/running", "start shop/stopped", "stop shop/stopped"] {
-        shop.cluster.silt(&format!("compute {action}")).await;
-    }
-    let listed = shop.api.all_branches("shop", "").await.unwrap();
-    let awake = Vec::from_iter(listed[1..].iter().map(|branch| branch.awake));
-    assert_eq!(awake, [false, true, false].map(Some));
-    let tree = shop.cluster.silt("branch list shop").await;
-    assert!(tree.contains("running  awake") && tree.contains("stopped  asleep"), "{tree}");
-}

@@ -83,15 +83,12 @@ async fn no_operation_lets_a_forks_only_token_change_or_open_another_branch() {
             let body = match path.rsplit('/').next().unwrap() {
                 "restore" => json!({ "at": at }),
                 "replace" => json!({ "with": "main" }),
-                "imported-passwords" => json!({ "passwords": [] }),
-                "split" => json!({ "shards": 2 }),
                 "sanitized" => json!({ "timeline": staging.timeline, "has_changed": true }),
                 "{branch}" if method == "patch" => json!({ "ttl_seconds": 1 }),
                 "branches" if method == "post" => continue,
                 _ => json!({}),
             };
             let path = path.replace("{tenant}", "shop").replace("{branch}", "staging");
-            let path = path.replace("tokens/{id}", "tokens/0");
             let method: Method = method.to_uppercase().parse().unwrap();
             let (status, text) = shop.send(&token, method.clone(), &path, body).await;
             assert!(!text.contains("postgresql://"), "{method} {path}: {text}");

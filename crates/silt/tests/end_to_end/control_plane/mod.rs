@@ -15,7 +15,6 @@ mod late_elections;
 mod late_requests;
 mod minority;
 mod names;
-mod narrow_tokens;
 mod node_requests;
 mod old_catalog;
 mod prepared_times;
@@ -32,7 +31,6 @@ mod snapshots;
 mod stamps;
 mod times;
 mod undelete;
-mod usage;
 mod witnesses;
 
 use silt_api::{At, Client, CreateBranch, CreateTenant, UrlQuery};

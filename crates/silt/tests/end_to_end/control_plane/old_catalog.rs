@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use silt_api::CreateTenant;
-use silt_base::ErrorKind::{Conflict, Unavailable};
+use silt_base::ErrorKind::Unavailable;
 use silt_consensus::{Status, TimelineState};
 use silt_log_client::Acceptors;
 use silt_testkit::{Cluster, Credentials, until};
@@ -313,32 +313,4 @@ async fn restore_a_fork_whose_tombstones_have_expired(shop: &Shop, members: [&st
         shop.cluster.log_of(CONTROLLER).contains("its acceptors do not know of it")
     })
     .await;
-}
-
-#[tokio::test]
-async fn an_old_catalog_repeats_the_splits_that_it_lacks() {
-    let shop = Shop::with_backup().await;
-    let cluster = &shop.cluster;
-    cluster.create_tenant("later").await.execute("create table steps as select 7 as step").await;
-    for tenant in ["shop", "later"] {
-        cluster.silt(&format!("tenant split {tenant} --shards 4")).await;
-        cluster.silt(&format!("compute stop {tenant}/main")).await;
-    }
-    shop.write("main", 2).await;
-    shop.cool(&["main"]).await;
-    shop.api.cleanup("shop", "main").await.unwrap();
-    shop.restore_catalog(true, &FIRST).await;
-
-    let tenants = shop.api.all_tenants("").await.unwrap();
-    assert_eq!(Vec::from_iter(tenants.iter().map(|it| it.shards)), [4, 4]);
-    for tenant in tenants {
-        let copies = shop.api.residency(&tenant.name).await.unwrap().copies;
-        assert_eq!(copies.iter().filter(|it| it.is_owner).count(), 4);
-    }
-    assert_fails(shop.api.split_tenant("shop", 8).await, Conflict, "deletions are held");
-    shop.write("main", 3).await;
-    shop.api.upload("shop", "main").await.unwrap();
-    shop.cool(&["main"]).await;
-    assert_eq!([shop.steps("main").await, shop.steps("fork").await], ["1,2,3", "1"]);
-    assert_eq!(super::steps(&cluster.connect("later/main").await).await, "7");
 }

@@ -66,7 +66,7 @@ impl ByHand {
         wants_pass: bool,
     ) -> Result<Option<Admission>, String> {
         let startup = startup(&[&[("database", &self.database[..])], parameters].concat());
-        let answer = self.ask(Ask::Begin { startup, wants_pass, role_password: None }).await?;
+        let answer = self.ask(Ask::Begin { startup, wants_pass }).await?;
         let Answer::Begun(admission) = answer else { panic!("{answer:?}") };
         assert_eq!(self.reply().await?.holds, [], "the compute itself confirms a greeting");
         Ok(admission.filter(|it| it.pass.is_some()))
@@ -93,7 +93,7 @@ impl ByHand {
         }
     }
 
-    pub async fn reply(&mut self) -> Result<Reply, String> {
+    async fn reply(&mut self) -> Result<Reply, String> {
         let mut reply = Reply::default();
         loop {
             let Message { tag, body } = self.receive().await?;
@@ -107,7 +107,7 @@ impl ByHand {
     }
 
     /// A broken connection shows at the next read.
-    pub async fn send(&mut self, bytes: &[u8]) {
+    async fn send(&mut self, bytes: &[u8]) {
         self.socket.write_all(bytes).await.ok();
     }
 

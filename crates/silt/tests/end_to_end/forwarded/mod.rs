@@ -1,6 +1,5 @@
 //! What gateways, hosts and backends do for a forwarder, and for a client that poses as one.
 
-mod begins;
 pub mod by_hand;
 mod counts;
 mod holds;

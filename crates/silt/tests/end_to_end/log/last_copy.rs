@@ -4,7 +4,7 @@ use silt_testkit::{Cluster, PATIENCE, eventually, until};
 use silt_wire::protocol::pages::Subject;
 
 use super::rescue::{lose_two_disks, notes};
-use super::survivors::{Insider, SURVIVOR, restart_page_servers, shop, shop_on, write};
+use super::survivors::{Insider, SURVIVOR, shop, shop_on, write};
 
 async fn retire_before_the_rescue(server: &str) {
     let cluster = shop().await;
@@ -56,33 +56,5 @@ async fn the_last_copy_of_a_timeline_in_use_is_uploaded_unasked() {
     cluster.start_node("pageserver-1").await;
     cluster.start_node(SURVIVOR).await;
     cluster.silt("rescue shop/main --accept-loss").await;
-    assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
-}
-
-#[tokio::test]
-async fn a_rescue_keeps_what_only_a_shard_from_before_a_split_has_ingested() {
-    let cluster = shop().await;
-    cluster.silt("tenant split shop --shards 2").await;
-    let api = cluster.api().await;
-    // The split's last step would have the new shards upload the commit.
-    until("the split has ended", async || {
-        cluster.log_of("controller-1").contains("finished a split")
-    })
-    .await;
-    cluster.kill_node(SURVIVOR).await;
-    let (Insider(insider), head) =
-        (Insider::new(&cluster).await, write(&cluster, "main", "late").await);
-    restart_page_servers(&cluster).await;
-    let old = Subject { lineage: Some(insider.lineage.clone()), shard: 0 };
-    assert!(insider.server("pageserver-1").ingest(old, head, PATIENCE).await.unwrap() >= head);
-    lose_two_disks(&cluster).await;
-    cluster.start_node(SURVIVOR).await;
-
-    let refusal = api.split_tenant("shop", 4).await.unwrap_err();
-    assert!(refusal.to_string().contains("see `silt rescue`"), "{refusal}");
-    cluster.silt("rescue shop/main --accept-loss").await;
-    assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
-    cluster.silt("node drain pageserver-1").await;
-    cluster.silt("tenant split shop --shards 4").await;
     assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
 }

@@ -9,6 +9,5 @@ mod limits;
 mod mounts;
 mod neighbours;
 mod residency;
-mod splits;
 pub mod support;
 mod upgrades;

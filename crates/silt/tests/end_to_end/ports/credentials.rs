@@ -108,13 +108,7 @@ async fn every_http_operation_and_every_nodes_metrics_want_the_right_token() {
     tokens.extend([compute, foreign_token()].map(|token| token.reveal().to_owned()));
     let assert_refused = async |method: &Method, url: &str, token: &str| {
         let request = http.request(method.clone(), url).bearer_auth(token.trim());
-        // A tenant's token may make and revoke some tokens, so those requests have to make sense.
-        let body = match url.split_once("/v1/tokens") {
-            Some((_, "")) => json!({ "tenant": "shop" }),
-            Some(_) => json!({}),
-            None => json!({ "name": "new" }),
-        };
-        let status = request.json(&body).send().await.unwrap().status();
+        let status = request.json(&json!({ "name": "new" })).send().await.unwrap().status();
         let refusals = [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN];
         assert!(refusals.contains(&status), "{method} {url}: {status}");
     };

@@ -9,7 +9,6 @@ mod lockouts;
 mod logs;
 mod masking_key;
 mod remnants;
-pub mod role_passwords;
 mod sandbox;
 mod sanitized_past;
 mod secrets;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use serde_json::json;
 use silt_api::CreateBranch;
-use silt_testkit::{Cluster, Session, until};
+use silt_testkit::{Cluster, Session};
 
 const LOAD: &str = "create table users with (autovacuum_enabled = off) as
         select 'original-' || n as email, 'original-' || n as phone from generate_series(1, 200) n;
@@ -46,60 +46,6 @@ async fn fork_of_masked(cluster: &Cluster, branch: &str) -> Session {
 async fn a_token_for_a_masked_fork_finds_no_original_in_statistics_or_pages() {
     let cluster = Cluster::start().await;
     assert_eq!(fork_of_masked(&cluster, "masked").await.number(IN_FILES).await, 0);
-}
-
-#[tokio::test]
-async fn a_token_that_opens_a_masked_fork_finds_no_original_in_statistics() {
-    const PARTS: &str = "create table parts (email text) partition by list (email);
-        create table part partition of parts default with (autovacuum_enabled = off);
-        insert into parts select email from users;
-        create table kept with (autovacuum_enabled = off) as select generate_series(1, 100) n;
-        analyze parts, kept";
-    const OF_KEPT: &str = "select histogram_bounds from pg_stats where tablename = 'kept'";
-    let cluster = Cluster::start().await;
-    cluster.create_tenant("shop").await.execute(&format!("{LOAD}; {PARTS}")).await;
-    cluster.silt("branch create shop/masked").await;
-    let masking = cluster.connect("shop/masked").await;
-    masking.execute("insert into kept select generate_series(101, 200)").await;
-    let of_kept = masking.value(OF_KEPT).await;
-
-    // A fork that has lost no row sleeps on.
-    cluster.silt("compute stop shop/masked").await;
-    cluster.silt("token create --tenant shop --branch masked").await;
-    assert!(cluster.api().await.compute("shop", "masked").await.is_err());
-
-    // A migration's lock holds up the new statistics, and not the token.
-    let masking = cluster.connect("shop/masked").await;
-    masking.execute(&format!("{MASK}; truncate part")).await;
-    masking.execute("begin; lock users").await;
-    let token = cluster.silt("token create --tenant shop --branch masked").await;
-    let agent = cluster.api().await.with_token(Some(&token));
-    let fork = agent.create_branch("shop", &CreateBranch::fork("own", "masked")).await.unwrap();
-    assert_eq!(Session::connect(&fork.url.unwrap()).await.number(IN_STATISTICS).await, 0);
-    assert_eq!(masking.number(IN_STATISTICS).await, 0);
-    masking.execute("commit").await;
-    let renewed = "select attname from pg_stats where tablename = 'users'";
-    until("it has new statistics", async || masking.rows(renewed).await == ["email"]).await;
-    assert_eq!(masking.value(OF_KEPT).await, of_kept);
-}
-
-#[tokio::test]
-async fn nor_does_it_find_the_values_of_a_dropped_partition_in_its_parent_s_statistics() {
-    const PARENTS: &str = "create table parts (email text) partition by list (email);
-        create table part partition of parts default;
-        create table parent (email text) with (autovacuum_enabled = off);
-        create table child () inherits (parent);
-        insert into parts select 'original-' || n from generate_series(1, 200) n;
-        insert into child table parts;
-        analyze parts, parent";
-    let cluster = Cluster::start().await;
-    cluster.create_tenant("shop").await.execute(PARENTS).await;
-    cluster.silt("branch create shop/masked").await;
-    let masking = cluster.connect("shop/masked").await;
-    masking.execute("drop table part, child").await;
-    assert_eq!(masking.number(IN_STATISTICS).await, 2);
-    cluster.silt("token create --tenant shop --branch masked").await;
-    assert_eq!(masking.number(IN_STATISTICS).await, 0);
 }
 
 const TOKEN_FROM: &str = "token create --tenant shop --forks-only --from";

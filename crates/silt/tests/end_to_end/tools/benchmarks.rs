@@ -13,7 +13,6 @@ async fn benchmarks_find_every_answer_right_and_leave_no_tenant_behind() {
         assert!(runs[figure].is_number(), "{figure} is not in {runs}");
     }
 
-    bench("replica --size 5MB --rate 2000 --length 3s --clients 2").await;
     let hot = bench("hot-page --updates 2000 --depths 5 --reads 200").await;
     assert!(hot["records_replayed_max_through_5"].as_f64().unwrap() <= 128.0, "{hot}");
 
@@ -22,8 +21,7 @@ async fn benchmarks_find_every_answer_right_and_leave_no_tenant_behind() {
 
     bench("large --size 1MiB --selects 100 --forks 1").await;
     let sparse = "large --sparse --size 16MiB --shards 2 --selects 10 --forks 1";
-    let sparse = bench(&format!("{sparse} --writers 4 --turn 1s --restarts 1 --split-to 4")).await;
-    assert_eq!(sparse["shards_after_splits"].as_f64(), Some(4.0), "{sparse}");
+    let sparse = bench(&format!("{sparse} --writers 4 --turn 1s --restarts 1")).await;
     assert!(sparse["sparse_backlog_records"].as_f64().unwrap() > 0.0, "{sparse}");
     assert!(sparse["database_bytes"].as_f64().unwrap() > f64::from(20 << 20), "{sparse}");
     assert!(cluster.api().await.all_tenants("").await.unwrap().is_empty());

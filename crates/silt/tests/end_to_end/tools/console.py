@@ -76,7 +76,6 @@ with Chrome(options=options, service=Service(shutil.which("chromedriver"))) as b
     click("[data-branch=main]")
     assert the("#moment").get_attribute("value").endswith("Z"), "a click picks a time"
     photograph("branches")
-    assert every("[data-branch=main] ~ .awake") and len(every(".awake")) == 1, "only main is awake"
     assert len(every("[data-branch]")) < 50, "only the rows in view are drawn"
     type_into("#moment", os.environ["FORK_AT"])
     type_into("#name", "from-console\n")
@@ -113,10 +112,6 @@ with Chrome(options=options, service=Service(shutil.which("chromedriver"))) as b
     click("[data-branch=from-console]")
     browser.execute_script("window.release()")
     assert not the("#url").is_displayed(), "a late URL stands under another choice"
-
-    click("a[href='#/usage/shop']")
-    until(lambda: re.search(r"^Total\t.*\t[1-9]\d*\t", text(), re.MULTILINE))
-    photograph("usage")
 
     click("a[href='#/nodes']")
     until(lambda: "acceptor-3" in text() and "too young" in text())

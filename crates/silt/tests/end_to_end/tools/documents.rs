@@ -50,12 +50,6 @@ async fn from_a_hosted_database_to_a_masked_run() {
 }
 
 #[tokio::test]
-async fn logging_in_as_a_role() {
-    let printed = follow("", "docs/passwords.md").await;
-    assert!(printed.contains(" reader\n(1 row)"), "{printed}");
-}
-
-#[tokio::test]
 async fn protecting_and_undeleting() {
     let printed = follow("", "docs/access.md").await;
     for expected in ["it is protected", " 1000\n(1 row)", "branch.undelete"] {

@@ -5,6 +5,9 @@ use std::fs;
 use silt_testkit::{Cluster, Session, repository_file, run};
 use tokio::process::Command;
 
+/// `scripts/setup.sh --tests` installs it.
+const OPENAPI_VALIDATOR: &str = "/opt/silt/python-tools/bin/openapi-spec-validator";
+
 const REVIEWS: &str = "create table reviews as select n as id from generate_series(1, 100) n";
 
 /// A cluster with the tenant `demo`, and the variables that let a program reach only that tenant.
@@ -29,18 +32,18 @@ async fn the_github_action_creates_resets_and_deletes() {
     };
     let url_after = async |name: &str| {
         assert!(action(name, "demo").await.success().contains("::add-mask::"));
-        let outputs = fs::read_to_string(&outputs).unwrap();
-        outputs.trim().strip_prefix("branch-name=pr-7\ndatabase-url=").unwrap().to_owned()
+        fs::read_to_string(&outputs)
+            .unwrap()
+            .trim()
+            .strip_prefix("database-url=")
+            .unwrap()
+            .to_owned()
     };
     let count =
         async |url: &str| Session::connect(url).await.number("select count(*) from reviews").await;
 
     let url = url_after("reset").await;
     Session::connect(&url).await.execute("delete from reviews").await;
-    action("report", "demo").await.success();
-    let reported = fs::read_to_string(&outputs).unwrap();
-    assert!(reported.contains("\n| `app.public.reviews` | 0 | 0 | 100 |"), "{reported}");
-    assert!(reported.starts_with("report-file=") && reported.contains("\nreport<<"), "{reported}");
     let api = cluster.api().await;
     let deadline = async || api.branch("demo", "pr-7").await.unwrap().expires_at.unwrap();
     for (action, reviews) in [("create", 0), ("reset", 100)] {
@@ -73,8 +76,8 @@ async fn the_github_action_forks_a_branch_by_the_name_that_git_has_for_it() {
         script.envs([("ACTION", action), ("TENANT", "demo"), ("BRANCH", branch), ("FROM", from)]);
         run(script.env("TTL_SECONDS", "3600")).await.success();
         let outputs = fs::read_to_string(&outputs).unwrap();
-        let name = outputs.lines().rev().find_map(|it| it.strip_prefix("branch-name=")).unwrap();
-        cluster.connect(&format!("demo/{name}")).await
+        Session::connect(outputs.lines().last().unwrap().strip_prefix("database-url=").unwrap())
+            .await
     };
     let lower = action("create", "feature/cart", "main").await;
     for (step, left) in [("create", 50), ("reset", 20)] {
@@ -93,7 +96,7 @@ async fn the_openapi_document_is_valid_and_names_the_key_for_repeats() {
     let validate = async |document: &serde_json::Value| {
         let file = cluster.dir().join("openapi.json");
         fs::write(&file, document.to_string()).unwrap();
-        run(super::python_tool("openapi-spec-validator").arg(file)).await
+        run(Command::new(OPENAPI_VALIDATOR).arg(file)).await
     };
     validate(&document).await.success();
     let fork = &mut document["paths"]["/v1/tenants/{tenant}/branches"]["post"];
@@ -112,20 +115,11 @@ async fn the_github_action_refuses_a_name_that_all_runs_outside_pull_requests_wo
     }
 }
 
-/// All that is listed, but for which are awake, since branches fall asleep by themselves.
-async fn demo_branches(cluster: &Cluster) -> serde_json::Value {
-    let mut list = cluster.json("branch list demo").await;
-    for branch in list["branches"].as_array_mut().unwrap() {
-        branch["awake"].take();
-    }
-    list
-}
-
 #[tokio::test]
 async fn the_github_action_touches_no_branch_that_it_did_not_make() {
     let (cluster, variables) = demo_cluster().await;
     cluster.silt("branch create demo/staging").await;
-    let (outputs, before) = (cluster.dir().join("outputs"), demo_branches(&cluster).await);
+    let (outputs, before) = (cluster.dir().join("outputs"), cluster.json("branch list demo").await);
     let forks_only = cluster.silt("token create --tenant demo --forks-only").await;
     for token in [&variables[1].1, &forks_only] {
         let action = async |action: &str, branch: &str| {
@@ -150,7 +144,7 @@ async fn the_github_action_touches_no_branch_that_it_did_not_make() {
                 assert_eq!(url.contains(&format!("app.demo.{made}")), name != "delete", "{url}");
             }
         }
-        assert_eq!(demo_branches(&cluster).await, before);
+        assert_eq!(cluster.json("branch list demo").await, before);
     }
 }
 
@@ -210,7 +204,7 @@ async fn the_github_action_goes_on_with_a_new_token_for_its_source() {
         fs::read_to_string(&outputs).unwrap()
     };
     let token = async || cluster.silt("token create --tenant demo --forks-only --from main").await;
-    let (old, new, before) = (token().await, token().await, demo_branches(&cluster).await);
+    let (old, new, before) = (token().await, token().await, cluster.json("branch list demo").await);
     let (first, second) = (action("reset", &old).await, action("reset", &new).await);
     assert!(first.contains("app.demo.pr-7:") && second.contains("app.demo.pr-7-"), "{second}");
     action("delete", &old).await;
@@ -218,7 +212,7 @@ async fn the_github_action_goes_on_with_a_new_token_for_its_source() {
         assert_eq!(action(name, &new).await, second);
     }
     action("delete", &new).await;
-    assert_eq!(demo_branches(&cluster).await, before);
+    assert_eq!(cluster.json("branch list demo").await, before);
 }
 
 #[tokio::test]

@@ -24,12 +24,6 @@ async fn the_console_finds_a_tenant_forks_a_moment_and_shows_the_nodes() {
     let is_idle = async || figure("computes").await == Some(1) && figure("load").await == Some(0);
     silt_testkit::until("the compute counts as idle", is_idle).await;
 
-    let has_forks = async || {
-        api.collect_usage().await.unwrap();
-        api.usage("shop", &Default::default()).await.unwrap().hours.iter().any(|it| it.forks > 0)
-    };
-    silt_testkit::until("its usage has forks", has_forks).await;
-
     let mut browser = Command::new("/usr/bin/python3");
     browser.arg(repository_file("crates/silt/tests/end_to_end/tools/console.py"));
     browser

@@ -7,7 +7,7 @@ use silt_api::{At, Timestamp};
 use silt_base::ErrorKind;
 use silt_testkit::{Session, files_under, repository_file, run, until};
 
-use super::release::{Moment, Upgraded, archive_of, connect};
+use super::release::{Moment, TENANTS, Upgraded, archive_of, connect};
 
 /// A deleted branch is kept for a day, which the recording cannot prolong.
 const SURELY_KEPT: Duration = Duration::from_secs(23 * 3600);
@@ -42,7 +42,6 @@ releases!(
     from_0a3459b5: "0a3459b5",
     from_version_7: "version-7",
     from_version_8: "version-8",
-    from_version_9: "version-9",
 );
 
 #[test]
@@ -168,7 +167,7 @@ async fn branches_go_on_and_need_only_object_storage(release: &str) {
     upgraded.check_moments().await;
     upgraded.check("shop/new", &answers.heads["shop/orphan"]).await;
     cluster.amcheck("shop/new").await;
-    for tenant in answers.heads.keys().filter_map(|branch| branch.strip_suffix("/main")) {
+    for tenant in TENANTS {
         cluster.silt(&format!("scrub {tenant}")).await;
     }
 }

@@ -36,21 +36,6 @@ pub struct Answers {
     pub unlogged_rows: i64,
     /// From the saved log of `shop/disposable`, if the release had such forks and logs.
     pub logged_error: Option<String>,
-    /// From cluster version 9 on.
-    pub primary: Option<Primary>,
-}
-
-/// Of the tenant `grown`, which was split twice.
-#[derive(Deserialize)]
-pub struct Primary {
-    /// What the slot of `main` had yet to give.
-    pub changes: Vec<String>,
-    pub replica_url: String,
-    /// Of the fork `asleep`.
-    pub report: serde_json::Value,
-    pub maker_id: String,
-    /// For the fork `asleep`.
-    pub made_token: String,
 }
 
 #[derive(Deserialize)]

@@ -2,7 +2,6 @@
 
 mod choice;
 mod differences;
-mod major_upgrade;
 mod owners;
 mod transfers;
 
