@@ -8,7 +8,6 @@ pub struct Metrics {
     pub start_seconds: Histogram,
     pub early_starts: Counter,
     pub early_starts_abandoned: Counter,
-    pub starts_without_spare: Counter,
     pub discarded: Counter,
     pub quorum_losses: Counter,
     pub port_rounds: Counter,
@@ -26,7 +25,6 @@ pub struct Metrics {
     pub pages_refetched: Counter,
     pub pages_dropped: Counter,
     pub pages_read_back: Counter,
-    pub replica_bytes: Counter,
 }
 
 pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
@@ -35,10 +33,6 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
     Metrics {
         start_seconds: latency("compute_start_seconds", "From a start to accepting connections"),
         early_starts: counter("compute_early_starts", "Starts begun beside their fork's commit"),
-        starts_without_spare: counter(
-            "compute_starts_without_spare",
-            "Starts that found no half-started Postgres",
-        ),
         early_starts_abandoned: counter(
             "compute_early_starts_abandoned",
             "Those that got no lease",
@@ -63,6 +57,5 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         pages_refetched: counter("compute_pages_refetched", "Pages read again after eviction"),
         pages_dropped: counter("compute_pages_dropped", "Pages evicted from a scratch"),
         pages_read_back: counter("compute_pages_read_back", "Pages read in order to evict them"),
-        replica_bytes: counter("compute_replica_bytes", "WAL read from acceptors for replicas"),
     }
 });

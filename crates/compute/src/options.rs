@@ -26,7 +26,7 @@ pub struct Options {
     /// How much of each spare's shared memory is allocated while it waits
     #[arg(long, env = "SILT_SPARE_MEMORY", default_value = "16MiB", value_parser = parse_size)]
     pub spare_memory: u64,
-    /// How long a writable compute lives unused, unless its branch has a timeout of its own
+    /// How long a writable compute lives without a session
     #[arg(long, env = "SILT_IDLE_TIMEOUT", default_value = "5m", value_parser = parse_duration)]
     pub idle_timeout: Duration,
     /// How long a read-only compute lives without a session
@@ -47,7 +47,7 @@ pub struct Options {
     /// How long a new connection waits while no majority of acceptors answers at all
     #[arg(long, env = "SILT_CONNECT_PATIENCE", default_value = "3s", value_parser = parse_duration)]
     pub connect_patience: Duration,
-    /// A small compute's shared buffers; at most a quarter of the scratch's limit or disk is used
+    /// Postgres's shared buffers; at most a quarter of the scratch's limit or disk is used
     #[arg(long, env = "SILT_SHARED_BUFFERS", default_value = "128MiB", value_parser = parse_size)]
     pub shared_buffers: u64,
     /// The most local disk that one compute uses for written pages and temporary data, if its share
@@ -68,7 +68,7 @@ pub struct Options {
     /// WAL, and at least an eighth of it
     #[arg(long, env = "SILT_INGEST_LAG_MAX", default_value = "256MiB", value_parser = parse_size)]
     pub ingest_lag_max: u64,
-    /// The most memory for a small compute; without control groups, for each process, and twice it for all
+    /// The most memory for each compute; without control groups, for each process, and twice it for all
     #[arg(long, env = "SILT_COMPUTE_MEMORY", default_value = "8GiB", value_parser = parse_size)]
     pub compute_memory: u64,
     /// The most databases and tablespaces with which a branch starts. Only an earlier release can
@@ -115,8 +115,8 @@ impl Options {
     }
 
     /// A checkpoint writes all shared buffers at once, and the scratch must have room for them.
-    pub(crate) fn shared_buffers_within_disk(&self, wanted: u64) -> u64 {
+    pub(crate) fn effective_shared_buffers(&self) -> u64 {
         let room = self.scratch_limit.min(self.scratch_disk.unwrap_or(u64::MAX));
-        wanted.min(room / 4)
+        self.shared_buffers.min(room / 4)
     }
 }

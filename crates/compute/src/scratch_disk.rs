@@ -84,8 +84,6 @@ struct Account {
 /// One scratch's room, until it is dropped.
 pub struct Allotment {
     disk: Arc<Disk>,
-    /// The disk's, with this compute's buffers.
-    capacity: Capacity,
     id: u64,
 }
 
@@ -102,7 +100,7 @@ impl Disk {
         ledger.last_id += 1;
         let id = ledger.last_id;
         ledger.accounts.insert(id, Account::new(tenant, closing));
-        Allotment { disk: self.clone(), capacity: self.capacity, id }
+        Allotment { disk: self.clone(), id }
     }
 
     /// Takes note of how much the file system has left, which other programs change too.
@@ -125,12 +123,6 @@ impl Disk {
 }
 
 impl Allotment {
-    /// For a Postgres with `bytes` of shared buffers, all of which it may have to write.
-    pub fn with_buffers(mut self, bytes: u64) -> Self {
-        self.capacity.shared_buffers = bytes;
-        self
-    }
-
     /// Takes note that the scratch holds `bytes`, of which it says that `staying` cannot be dropped.
     /// Returns what it may hold from now on. That of a compute which is stopping is spared, since
     /// Postgres must write its buffers.
@@ -138,7 +130,7 @@ impl Allotment {
         let ledger = &mut *self.disk.ledger.lock();
         ledger.note_size(self.id, bytes, staying);
         while ledger.lacks_room_for(self.id) && ledger.make_room_for(self.id) {}
-        let bounds = ledger.bounds(self.id, &self.capacity);
+        let bounds = ledger.bounds(self.id, &self.disk.capacity);
         ledger.accounts.entry(self.id).and_modify(|it| it.limit = bounds.limit);
         bounds
     }

@@ -30,8 +30,6 @@ use crate::wal::Wal;
 
 /// By then Postgres has written its asynchronous commits unasked.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
-/// Nothing else saves how far consumers have confirmed, so a stop waits longer for that.
-const FLUSH_TIMEOUT_FOR_SLOTS: Duration = Duration::from_secs(15);
 /// Storage that gives no page for this long counts as lost. That costs statistics and a few values of
 /// sequences, or else unlogged tables.
 const STORAGE_PATIENCE: Duration = Duration::from_secs(20);
@@ -95,17 +93,14 @@ impl CleanStop<'_> {
     }
 
     /// Saves the commits that `synchronous_commit=off` has left in Postgres's memory. The shutdown
-    /// does so too, if the host cannot log in, but any session can hold that up. The same statement
-    /// saves the replication slots.
+    /// does so too, if the host cannot log in, but any session can hold that up.
     async fn flush(&self) -> Result<()> {
         self.sessions.cut_off().await;
-        self.postmaster.control.slots.are_due.store(self.wal.is_decoded().into(), Release);
         let flush = async {
             self.sessions.open_admin().await?.flush_wal().await?;
             self.wal.save().await
         };
-        let limit = if self.wal.is_decoded() { FLUSH_TIMEOUT_FOR_SLOTS } else { FLUSH_TIMEOUT };
-        let flushed = self.postmaster.termination.guard(timeout(limit, flush)).await?;
+        let flushed = self.postmaster.termination.guard(timeout(FLUSH_TIMEOUT, flush)).await?;
         flushed.map_err(Error::unavailable)?
     }
 

@@ -51,8 +51,6 @@ pub struct Spec {
     /// Inherited as 3, 4, 5 and so on. Never pass a directory, or a memfd that must stay
     /// unchanged and is not sealed.
     pub descriptors: Vec<OwnedFd>,
-    /// In place of those that the [`Sandboxes`] were opened with.
-    pub limits: Option<Limits>,
 }
 
 /// The sandboxes of one host.
@@ -215,7 +213,7 @@ impl Sandboxes {
             failure.body.map_err(Error::unavailable)?;
         }
         let (directory, protection) = (sandbox.directory.clone(), self.protection.clone());
-        let watch = Watch { main, directory, limits: plan.limits, protection };
+        let watch = Watch { main, directory, limits: self.limits, protection };
         self.tasks.spawn(kill_on_excess(watch, sandbox.owner.0.clone()));
         Ok(sandbox)
     }
@@ -241,7 +239,7 @@ impl Sandboxes {
         Ok(Plan {
             isolation: self.protection.isolation,
             user: self.protection.user,
-            limits: spec.limits.unwrap_or(self.limits),
+            limits: self.limits,
             groups: self.host_groups.child(&name),
             directory: self.base.join(&name),
             read_only: spec.read_only.clone(),

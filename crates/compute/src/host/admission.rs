@@ -16,7 +16,6 @@ use super::displacement::{self, Holding, Need, Rank, Suspects, is_excessive};
 use super::line::{Line, Ticket};
 use super::load::{IN_USE_PER_CORE, Load, Shortage, YOUTH};
 use crate::compute::Compute;
-use crate::memory::Memory;
 
 /// A host that is short of room stops a compute that has been idle for this long.
 pub const IDLE_ENOUGH_TO_YIELD: Duration = Duration::from_secs(10);
@@ -70,19 +69,13 @@ impl Admission {
         }
     }
 
-    /// Waits in line for a place, which is given back when it is dropped. `more_bytes` is how far
-    /// the compute's buffers exceed a small one's. They fill slowly, so a lack of that much only
-    /// sends the start to another host.
+    /// Waits in line for a place, which is given back when it is dropped.
     pub async fn admit(
         &self,
         tenant: TenantId,
         may_decline: bool,
-        more_bytes: u64,
         running: impl Fn() -> Vec<Arc<Compute>>,
     ) -> Result<Ticket> {
-        if may_decline && more_bytes > 0 && more_bytes > Memory::of_machine().surplus() {
-            return Err(Error::conflict("the compute host lacks the memory for this size"));
-        }
         let ticket = self.line.join(tenant);
         let press_at = Instant::now() + DISPLACE_AFTER;
         let wait = async {

@@ -2,14 +2,10 @@
 
 use std::sync::Arc;
 
-use silt_base::{
-    BranchOptions, ComputeId, Error, Lsn, PostgresVersion, Result, TenantId, TenantSettings,
-    TimelineId,
-};
+use silt_base::{ComputeId, Error, Result, TenantId, TimelineId};
 use silt_wire::protocol::compute::{
     self, CancelKey, ComputeInfo, ComputeSpec, ServerLog, SessionName,
 };
-use silt_wire::protocol::reports::{Definition, SchemaObject, WriterTally};
 use silt_wire::term_port::Pass;
 use silt_wire::{ComputeMode, Principal, Role};
 
@@ -17,9 +13,8 @@ use super::roster::Entry;
 use super::{Host, early, forwarding};
 use crate::disk_work::on_disk;
 use crate::metrics::METRICS;
-use crate::postmaster::Choices;
+use crate::session;
 use crate::standing::Stage;
-use crate::{schema, session};
 
 /// The host as its callers see it.
 pub(super) struct Calls(pub(super) Arc<Host>);
@@ -152,43 +147,11 @@ impl compute::Service for Calls {
         Ok(())
     }
 
-    async fn configure(
-        &self,
-        caller: &Principal,
-        id: ComputeId,
-        options: BranchOptions,
-        settings: TenantSettings,
-    ) -> Result<bool> {
-        caller.require(&[Role::Controller])?;
-        let entry = self.0.roster.lock().find(id)?;
-        let compute = entry.started().await.map_err(session::over)?;
-        compute.configure(&self.0.services.spares.launcher, options, &settings).await?;
-        Ok(entry.closing.check().is_err())
-    }
-
-    async fn try_start(
-        &self,
-        caller: &Principal,
-        version: PostgresVersion,
-        options: BranchOptions,
-        settings: TenantSettings,
-    ) -> Result<()> {
-        caller.require(&[Role::Controller])?;
-        let launcher = &self.0.services.spares.launcher;
-        Box::pin(launcher.try_start(version, Choices { options, settings })).await
-    }
-
     async fn save_commits(&self, caller: &Principal, id: ComputeId) -> Result<()> {
         caller.require(&[Role::Controller])?;
         let entry = self.0.roster.lock().find(id)?;
         let compute = entry.started().await?;
         compute.wal.save_asynchronous_commits(|| compute.sessions.connect_host()).await
-    }
-
-    async fn prepare_replica(&self, caller: &Principal, id: ComputeId) -> Result<Lsn> {
-        caller.require(&[Role::Controller])?;
-        let entry = self.0.roster.lock().find(id)?;
-        Box::pin(entry.started().await?.prepare_replica()).await
     }
 
     async fn remove_remnants(
@@ -208,26 +171,8 @@ impl compute::Service for Calls {
         entry.closing.interrupt(compute.termination().guard(Box::pin(remove))).await??
     }
 
-    async fn drop_statistics(
-        &self,
-        caller: &Principal,
-        id: ComputeId,
-        tables: Option<Vec<(u32, u32)>>,
-    ) -> Result<()> {
-        caller.require(&[Role::Controller])?;
-        let entry = self.0.roster.lock().find(id)?;
-        let compute = entry.started().await?;
-        let drop = async {
-            compute.repaired.wait().await.clone()?;
-            let _turn = compute.removing_remnants.lock().await;
-            crate::remnants::drop_statistics(&compute, tables.as_deref()).await
-        };
-        entry.closing.interrupt(compute.termination().guard(Box::pin(drop))).await??
-    }
-
     async fn forget(&self, caller: &Principal, timeline: TimelineId, is_read: bool) -> Result<()> {
         caller.require(&[Role::Controller])?;
-        self.0.tallies.forget(timeline);
         if !is_read {
             self.0.services.page_caches.forget(timeline).await;
         }
@@ -242,47 +187,6 @@ impl compute::Service for Calls {
     ) -> Result<Vec<ServerLog>> {
         caller.require(&[Role::Controller])?;
         Ok(self.0.server_logs.of(timeline))
-    }
-
-    async fn tallies(&self, caller: &Principal, timeline: TimelineId) -> Result<Vec<WriterTally>> {
-        caller.require(&[Role::Controller])?;
-        let entries = self.0.roster.lock().entries.clone();
-        // A writer's tally is held before its entry goes.
-        let mut tallies = self.0.tallies.of(timeline);
-        for (id, entry) in entries.into_iter().filter(|(_, it)| it.writes == Some(timeline)) {
-            if let Some(compute) = entry.compute() {
-                tallies.extend(Box::pin(compute.tally(id)).await?);
-            }
-        }
-        Ok(tallies)
-    }
-
-    async fn list_schema(
-        &self,
-        caller: &Principal,
-        id: ComputeId,
-        database: u32,
-    ) -> Result<Option<Vec<(SchemaObject, i64)>>> {
-        caller.require(&[Role::Controller])?;
-        let entry = self.0.roster.lock().find(id)?;
-        Box::pin(schema::list(&entry.started().await?.sessions, database)).await
-    }
-
-    async fn define_schema(
-        &self,
-        caller: &Principal,
-        id: ComputeId,
-        database: u32,
-        objects: Vec<SchemaObject>,
-    ) -> Result<Vec<Definition>> {
-        caller.require(&[Role::Controller])?;
-        let entry = self.0.roster.lock().find(id)?;
-        Box::pin(schema::define(&entry.started().await?.sessions, database, &objects)).await
-    }
-
-    async fn flush_usage(&self, caller: &Principal) -> Result<()> {
-        caller.require(&[Role::Controller])?;
-        self.0.save_usage().await
     }
 
     async fn evict(&self, caller: &Principal, tenant: TenantId) -> Result<()> {

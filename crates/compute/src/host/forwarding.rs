@@ -18,8 +18,7 @@ pub fn admit(
     let pass = wants_pass.then(|| compute.wal.pass()).flatten();
     let (secret, number) = (compute.sessions.forwarded.secret, session.mark_forwarded());
     compute.sessions.forwarded.set_holds(number, pass.is_some());
-    let name = SessionName { host, compute: id, secret, number };
-    Some(Admission { name, pass, may_answer_begin: compute.wal.writer().is_some() })
+    Some(Admission { name: SessionName { host, compute: id, secret, number }, pass })
 }
 
 /// See `confirm_session` in [`silt_wire::protocol::compute`].

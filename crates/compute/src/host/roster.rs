@@ -2,10 +2,8 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::time::Instant;
 
-use parking_lot::Mutex;
-use silt_base::{ComputeId, Error, Lsn, Result, TimelineId};
+use silt_base::{ComputeId, Error, Result, TimelineId};
 use silt_wire::protocol::compute::host_is_stopping;
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
@@ -33,8 +31,6 @@ pub struct Entry {
     start: SetOnce<Result<Arc<Compute>>>,
     /// Cancelled once it can neither answer a client nor write WAL. Its processes may still be there.
     pub silenced: CancellationToken,
-    /// How far its time and its WAL are in the host's meter.
-    pub counted_up_to: Mutex<Option<(Instant, Lsn)>>,
 }
 
 impl Entry {

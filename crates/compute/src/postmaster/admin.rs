@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, OnceCell};
 use tokio_postgres::types::Type;
-use tokio_postgres::{Client, Config, NoTls, Row};
+use tokio_postgres::{Client, Config, NoTls};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Any will do, but each of them can be dropped or closed.
@@ -34,20 +34,9 @@ const FLUSH: &str = "select pg_logical_emit_message(true, 'silt', '') \
 const VACUUMS: &str = "select from pg_stat_get_activity(null) \
     where backend_type = 'autovacuum worker' and query like 'autovacuum:%'";
 
-/// For each database with sessions, its name and whether all of them are idle and without an advisory
-/// lock. A transaction has a lock on its own id, so
-/// it shows even if its session has turned off `track_activities`.
-const IDLE_DATABASES: &str = "select convert_to(datname, 'SQL_ASCII'), \
-        bool_and(backend_type = 'client backend' and state in ('idle', 'disabled') \
-            and pid not in (select pid from pg_lock_status() where pid is not null)) \
-    from pg_stat_get_activity(null) left join pg_database on oid = datid \
-    where backend_type in ('client backend', 'walsender') and pid <> pg_backend_pid() group by 1";
-/// Those that a crash has left count too, until autovacuum drops them.
-const TEMPORARY_TABLES: &str = "select from pg_class where relpersistence = 't' limit 1";
-
 /// Compares the name's bytes, as a login does, whatever the database's encoding.
-const ROLE: &str = "select rolsuper, sha256(textsend(rolpassword)) from pg_authid \
-    where rolname = convert_from($1, 'SQL_ASCII')";
+const IS_SUPERUSER: &str =
+    "select rolsuper from pg_authid where rolname = convert_from($1, 'SQL_ASCII')";
 /// Less than the five seconds that Postgres waits for a database to be free before it copies it.
 const ROLES_SESSION_KEPT_FOR: Duration = Duration::from_secs(3);
 
@@ -77,22 +66,13 @@ impl AdminSession {
     }
 
     pub async fn enter(database: &[u8], backend: Backend) -> Result<Self> {
-        Self::enter_with_limit(database, backend, RECEIVED_BYTES_MAX).await
-    }
-
-    /// The session breaks once Postgres has sent `bytes_max`.
-    pub async fn enter_with_limit(
-        database: &[u8],
-        backend: Backend,
-        bytes_max: u64,
-    ) -> Result<Self> {
         let Backend { socket: backend, version } = backend;
         let mut config = Config::new();
         config.user(FIRST_SUPERUSER).application_name("silt").options(superuser_options(version));
         let (ours, theirs) = tokio::io::duplex(RELAYED_BYTES);
         let _relay = AbortOnDropHandle::new(tokio::spawn(relay(theirs, backend, database.into())));
         let (reader, writer) = tokio::io::split(ours);
-        let socket = tokio::io::join(reader.take(bytes_max), writer);
+        let socket = tokio::io::join(reader.take(RECEIVED_BYTES_MAX), writer);
         let (client, connection) = config.connect_raw(socket, NoTls).await.map_err(failed)?;
         Ok(Self { client, _connection: AbortOnDropHandle::new(tokio::spawn(connection)), _relay })
     }
@@ -102,28 +82,8 @@ impl AdminSession {
         self.client.batch_execute(FLUSH).await.map_err(failed)
     }
 
-    /// Returns once Postgres has saved a list of its running transactions and their locks. The library
-    /// has it do so before this function.
-    pub async fn log_running_transactions(&self) -> Result<()> {
-        self.client.batch_execute("select pg_create_restore_point('replica')").await.map_err(failed)
-    }
-
     pub async fn is_vacuuming(&self) -> Result<bool> {
         Ok(!self.client.query_typed(VACUUMS, &[]).await.map_err(failed)?.is_empty())
-    }
-
-    /// The databases of the other sessions, unless one has a statement, a transaction or a lock.
-    pub async fn databases_if_idle(&self) -> Result<Option<Vec<Vec<u8>>>> {
-        let rows = self.client.query_typed(IDLE_DATABASES, &[]).await.map_err(failed)?;
-        let name_if_idle = |row: &tokio_postgres::Row| {
-            row.try_get(0).ok().filter(|_| row.try_get(1).unwrap_or(false))
-        };
-        Ok(rows.iter().map(name_if_idle).collect())
-    }
-
-    /// Whether any session has one in this session's database.
-    pub async fn has_temporary_tables(&self) -> Result<bool> {
-        Ok(!self.client.query_typed(TEMPORARY_TABLES, &[]).await.map_err(failed)?.is_empty())
     }
 }
 
@@ -159,26 +119,18 @@ fn set_parameter(packet: &mut Vec<u8>, name: &str, value: &[u8]) {
     packet[..LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
 }
 
-/// What a login needs to know of its role.
-pub struct RoleFacts {
-    pub is_superuser: bool,
-    /// The SHA-256 of `rolpassword`.
-    pub password: Option<Vec<u8>>,
-}
-
 /// Asks about roles at each login. Logins that come close together share one [`AdminSession`].
 #[derive(Default)]
 pub struct Roles {
     session: Arc<Mutex<Option<Arc<AdminSession>>>>,
     promoted: OnceCell<()>,
-    may_replicate: OnceCell<()>,
 }
 
 impl Roles {
     /// Makes `app` a superuser, unless it is one. Only the first call that succeeds asks Postgres.
     pub async fn promote_app(&self, connect: impl Fn() -> Result<Backend>) -> Result<()> {
         let promote = || async {
-            if self.find(APP_ROLE, &connect).await?.is_some_and(|app| !app.is_superuser) {
+            if self.is_superuser(APP_ROLE, &connect).await? == Some(false) {
                 let session = AdminSession::open(&connect).await?;
                 let statement = format!("alter role {APP_ROLE} superuser");
                 session.client.batch_execute(&statement).await.map_err(failed)?;
@@ -188,28 +140,12 @@ impl Roles {
         self.promoted.get_or_try_init(promote).await.copied()
     }
 
-    /// Gives `app` the attribute `REPLICATION`, likewise.
-    pub async fn let_app_replicate(&self, connect: impl Fn() -> Result<Backend>) -> Result<()> {
-        let grant = || async {
-            let client = &AdminSession::open(&connect).await?.client;
-            let lacks = format!(
-                "select from pg_authid where rolname = '{APP_ROLE}' and not rolreplication"
-            );
-            if !client.query_typed(&lacks, &[]).await.map_err(failed)?.is_empty() {
-                let statement = format!("alter role {APP_ROLE} replication");
-                client.batch_execute(&statement).await.map_err(failed)?;
-            }
-            Ok(())
-        };
-        self.may_replicate.get_or_try_init(grant).await.copied()
-    }
-
     /// `None` if there is no such role.
-    pub async fn find(
+    pub async fn is_superuser(
         &self,
         role: &str,
         connect: impl Fn() -> Result<Backend>,
-    ) -> Result<Option<RoleFacts>> {
+    ) -> Result<Option<bool>> {
         let session = {
             let mut shared = self.session.lock().await;
             match shared.clone().filter(|session| !session.client.is_closed()) {
@@ -225,10 +161,9 @@ impl Roles {
                 }
             }
         };
-        let rows = session.client.query_typed(ROLE, &[(&role.as_bytes(), Type::BYTEA)]).await;
-        let facts =
-            |row: &Row| Ok(RoleFacts { is_superuser: row.try_get(0)?, password: row.try_get(1)? });
-        rows.and_then(|rows| rows.first().map(facts).transpose()).map_err(failed)
+        let rows =
+            session.client.query_typed(IS_SUPERUSER, &[(&role.as_bytes(), Type::BYTEA)]).await;
+        rows.map_err(failed)?.first().map(|row| row.try_get(0).map_err(failed)).transpose()
     }
 }
 

@@ -11,23 +11,20 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
-use silt_base::{ComputeId, ComputeSize, Context, Error, PostgresVersion, Result, TenantSettings};
+use silt_base::{ComputeId, Context, Error, PostgresVersion, Result};
 use silt_postgres::Binaries;
+use silt_postgres::directory::PostmasterConfig;
 use silt_preload_protocol::{
     ControlBlock, ENABLING_VARIABLE, EXTENSIONS_VARIABLE, Inherited, PAGE_BYTES, TABLES_BYTES,
 };
-use silt_sandbox::{Sandbox, Sandboxes, Spec, is_always_visible};
-use silt_wire::protocol::compute::TRIAL_PATIENCE;
+use silt_sandbox::{Limits, Sandbox, Sandboxes, Spec, is_always_visible};
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
-use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::tenant_settings::{KnownSettings, SortedSettings};
 use super::{
-    Choices, Endpoints, LogTail, MessageSocket, Postmaster, Resources, ServerConfig, Settings,
-    data_directory, imports, output, settings,
+    Endpoints, LogTail, MessageSocket, Postmaster, data_directory, imports, output, settings,
 };
 use crate::disk_work::on_disk;
 use crate::options::Options;
@@ -62,9 +59,25 @@ struct Program {
     path: PathBuf,
     /// What it needs to see, besides the system's files.
     directories: Vec<PathBuf>,
-    binaries: Binaries,
-    /// Asked for once a tenant has settings.
-    known_settings: OnceCell<KnownSettings>,
+}
+
+fn sandbox_limits(options: &Options) -> Limits {
+    // A database starts as a directory and two files of a page each. The rest is for prepared
+    // transactions and Postgres's own.
+    const FILES_PER_DATABASE: u64 = 4;
+    const BYTES_PER_DATABASE: u64 = 16 << 10;
+    let databases = u64::from(options.loaded_databases_max);
+    let directory_bytes = databases * BYTES_PER_DATABASE;
+    // A stop passes the scratch's limit by Postgres's buffers, of which SLRUs have their own.
+    let scratch_bytes = options.scratch_limit + 2 * options.effective_shared_buffers();
+    Limits {
+        memory_bytes: options.compute_memory,
+        shared_bytes: options.effective_shared_buffers(),
+        file_bytes: scratch_bytes.max(directory_bytes),
+        directory_bytes,
+        directory_files: databases * FILES_PER_DATABASE,
+        ..Limits::default()
+    }
 }
 
 impl Launcher {
@@ -80,11 +93,9 @@ impl Launcher {
                 !is_always_visible(it) && !directories.iter().any(|seen| it.starts_with(seen))
             });
             directories.extend(others);
-            let (version, known_settings) = (binaries.version(), OnceCell::new());
-            programs
-                .insert(version, Program { path: postgres, directories, binaries, known_settings });
+            programs.insert(binaries.version(), Program { path: postgres, directories });
         }
-        let limits = Resources::of(ComputeSize::Small, &options).sandbox_limits(None, &options);
+        let limits = sandbox_limits(&options);
         let mut sandboxes = Sandboxes::open(&directory.join(SANDBOXES_DIRECTORY), limits).await?;
         let library = sandboxes.provide(LIBRARY)?;
         try_library(&sandboxes, &library).await?;
@@ -104,8 +115,8 @@ impl Launcher {
     /// branch of the others. Fails if the settings suit none.
     async fn keep_versions_that_start(&mut self) -> Result<()> {
         for version in self.versions() {
-            let trial = ServerConfig::of_new_tenant(version, Choices::default());
-            settings::check_given(&trial.postmaster, &self.options)?;
+            let trial = PostmasterConfig::of_new_tenant(version);
+            settings::check_given(&trial, &self.options)?;
             if let Err(error) = self.start(&trial).await {
                 self.programs.remove(&version);
                 let what = format!("PostgreSQL {version} does not take --postgres-setting");
@@ -129,47 +140,14 @@ impl Launcher {
         format!("{}{}", self.sandboxes.protection(), gap.unwrap_or_default())
     }
 
-    fn program(&self, version: PostgresVersion) -> Result<&Program> {
-        let missing = || Error::unavailable(format_args!("this host has no PostgreSQL {version}"));
-        self.programs.get(&version).ok_or_else(missing)
-    }
-
-    async fn known_settings(&self, version: PostgresVersion) -> Result<&KnownSettings> {
-        let Program { binaries, known_settings, .. } = self.program(version)?;
-        let binaries = binaries.clone();
-        let ask = || tokio::task::spawn_blocking(move || KnownSettings::ask(&binaries));
-        known_settings.get_or_try_init(|| async { ask().await.map_err(Error::internal)? }).await
-    }
-
-    /// Tells the settings that Postgres needs at its start from those that a spare can still take.
-    pub async fn sort(
-        &self,
-        version: PostgresVersion,
-        settings: &TenantSettings,
-    ) -> Result<SortedSettings> {
-        match settings.is_empty() {
-            true => Ok(SortedSettings::default()),
-            false => Ok(self.known_settings(version).await?.sort(settings)),
-        }
-    }
-
-    /// Fails with `Invalid` unless a tenant may have these settings, and Postgres starts with them.
-    pub async fn try_start(&self, version: PostgresVersion, choices: Choices) -> Result<()> {
-        let known = self.known_settings(version).await?;
-        choices.settings.iter().try_for_each(|(name, value)| known.check(name, value))?;
-        let size = choices.options.size;
-        let config = ServerConfig::of_new_tenant(version, choices);
-        let started = tokio::time::timeout(TRIAL_PATIENCE, self.start(&config)).await;
-        started.map_err(Error::unavailable)?.map(drop).map_err(|error| {
-            Error::invalid(format_args!("a {size} branch could not start with the change: {error}"))
-        })
-    }
-
     /// Returns once Postgres waits for its branch.
-    pub async fn start(&self, config: &ServerConfig) -> Result<(Postmaster, Endpoints)> {
-        let version = config.postmaster.version;
-        let postgres = self.program(version)?;
-        let settings = Settings::new(&self.options, &config.choices);
+    pub async fn start(
+        &self,
+        postmaster_config: &PostmasterConfig,
+    ) -> Result<(Postmaster, Endpoints)> {
+        let version = postmaster_config.version;
+        let missing = || Error::unavailable(format_args!("this host has no PostgreSQL {version}"));
+        let postgres = self.programs.get(&version).ok_or_else(missing)?;
         let (termination, ready) = (Termination::default(), CancellationToken::new());
         let directory = self.root.join(ComputeId::generate().to_string());
         let files = Removal { directory: directory.clone(), tasks: self.supervisors.clone() };
@@ -177,9 +155,9 @@ impl Launcher {
         let scratch = Arc::new(scratch.context(directory.display())?);
         let (their_output, tenants_output) = pipe::pipe()?;
         let (control, endpoints, sessions, descriptors) =
-            self.connect(settings.resources, &scratch, their_output.into_blocking_fd()?)?;
+            self.connect(&scratch, their_output.into_blocking_fd()?)?;
         control.postgres_major.store(version.major(), Relaxed);
-        let spec = self.spec(postgres, config, &settings, descriptors);
+        let spec = self.spec(postgres, postmaster_config, descriptors);
         let mut sandbox = self.sandboxes.spawn(spec).await?;
         let stderr = sandbox.take_stderr().ok_or_else(|| Error::internal("there is no stderr"))?;
         let sandbox = Arc::new(sandbox);
@@ -195,8 +173,6 @@ impl Launcher {
             scratch,
             directory,
             log,
-            resources: settings.resources,
-            reloaded: Default::default(),
             sandbox,
             sessions,
             ready,
@@ -220,13 +196,12 @@ impl Launcher {
     /// Makes all that the host shares with the library. The descriptors are the library's side.
     fn connect(
         &self,
-        resources: Resources,
         scratch: &File,
         tenants_output: OwnedFd,
     ) -> std::io::Result<(Arc<ControlBlock>, Endpoints, MessageSocket, Vec<OwnedFd>)> {
         let (control, their_control) = ControlBlock::create()?;
         control.preallocated_bytes.store(self.options.spare_memory, Relaxed);
-        let buffers = resources.buffer_bytes / PAGE_BYTES as u64;
+        let buffers = self.options.effective_shared_buffers() / PAGE_BYTES as u64;
         control.shared_buffers.store(buffers as u32, Relaxed);
         control.scratch_patience.store(self.options.read_timeout.as_secs() as u32, Relaxed);
         let tables = memfd_create("tables", MemfdFlags::CLOEXEC)?;
@@ -261,12 +236,12 @@ impl Launcher {
     fn spec(
         &self,
         postgres: &Program,
-        config: &ServerConfig,
-        settings: &Settings,
+        postmaster_config: &PostmasterConfig,
         descriptors: Vec<OwnedFd>,
     ) -> Spec {
-        let arguments =
-            ["-D".into(), ".".into()].into_iter().chain(settings.arguments(&config.postmaster));
+        let arguments = ["-D".into(), ".".into()]
+            .into_iter()
+            .chain(settings::arguments(postmaster_config, &self.options));
         let environment = [
             ("PATH", "/usr/bin:/bin".into()),
             ("LD_PRELOAD", self.library.clone().into()),
@@ -280,9 +255,11 @@ impl Launcher {
             environment: environment.map(|(name, value)| (name.into(), value)).into(),
             read_only: postgres.directories.clone(),
             shared: self.options.shared_directory.clone(),
-            entries: data_directory::blank(&config.postmaster, settings.configuration()),
+            entries: data_directory::blank(
+                postmaster_config,
+                settings::configuration(&self.options),
+            ),
             descriptors,
-            limits: Some(settings.resources.sandbox_limits(settings.connections(), &self.options)),
         }
     }
 }

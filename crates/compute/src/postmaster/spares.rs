@@ -1,8 +1,5 @@
 //! Postmasters started ahead of need, so that a start pays for no sandbox, no program's loading
 //! and no shared memory.
-//!
-//! Each version has a stock for the branches that need nothing special at their start, which nearly
-//! all forks are. A few tenants whose settings need a restart have a small stock each.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -10,10 +7,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use silt_base::{PostgresVersion, Result};
+use silt_postgres::directory::PostmasterConfig;
 
-use super::{Choices, Endpoints, Launcher, Postmaster, ServerConfig};
+use super::{Endpoints, Launcher, Postmaster};
 use crate::memory::Memory;
-use crate::metrics::METRICS;
 use crate::options::Options;
 
 /// Making a spare would otherwise compete with the first queries of the one just taken.
@@ -29,24 +26,17 @@ const TRIM_INTERVAL: Duration = Duration::from_millis(250);
 /// What a spare takes beside `--spare-memory`.
 const POSTMASTER_BYTES: u64 = 16 << 20;
 
-/// So many stocks are kept for tenants' own settings: those that were last asked for.
-const SPECIAL_STOCKS_MAX: usize = 8;
-
-/// Which branches a stock is for.
-type Kind = (PostgresVersion, Choices);
-
 pub struct Spares {
-    pub launcher: Launcher,
+    launcher: Launcher,
     /// Of each version that has been asked for, so that tenants of one take none from another's.
     at_rest: usize,
     spare_bytes: u64,
     /// `None` once they are closed.
-    stocks: Mutex<Option<BTreeMap<Kind, Stock>>>,
+    stocks: Mutex<Option<BTreeMap<PostgresVersion, Stock>>>,
 }
 
-/// Invariant: `ready` and `starting` together are never more than [`Stock::wanted`] can be, and a
-/// stock is removed only while nothing is starting for it and no task trims it.
-struct Stock<Spare = (ServerConfig, (Postmaster, Endpoints))> {
+/// Invariant: `ready` and `starting` together are never more than [`Stock::wanted`] can be.
+struct Stock<Spare = (PostmasterConfig, (Postmaster, Endpoints))> {
     /// Oldest first. Nearly all branches have the same postmaster configuration.
     ready: VecDeque<Spare>,
     starting: usize,
@@ -109,96 +99,67 @@ impl Spares {
         })
     }
 
-    fn stock(&self, kind: &Kind) -> Option<MappedMutexGuard<'_, Stock>> {
-        MutexGuard::try_map(self.stocks.lock(), |it| it.as_mut()?.get_mut(kind)).ok()
+    fn stock(&self, version: PostgresVersion) -> Option<MappedMutexGuard<'_, Stock>> {
+        let stocks = self.stocks.lock();
+        MutexGuard::try_map(stocks, |it| Some(it.as_mut()?.entry(version).or_default())).ok()
     }
 
-    fn at_rest(&self, kind: &Kind) -> usize {
-        if is_special(kind) { self.at_rest.min(1) } else { self.at_rest }
-    }
-
-    /// Begins a stock of this kind, unless there is one or the special stocks are all busy.
-    fn open_stock(&self, kind: &Kind) {
-        let mut stocks = self.stocks.lock();
-        let Some(stocks) = stocks.as_mut().filter(|it| !it.contains_key(kind)) else { return };
-        let special = Vec::from_iter(stocks.iter().filter(|(kind, _)| is_special(kind)));
-        if is_special(kind) && special.len() >= SPECIAL_STOCKS_MAX {
-            let resting =
-                special.iter().filter(|(_, it)| it.starting == 0 && it.grown_at.is_none());
-            let oldest = resting.min_by_key(|(_, it)| it.asked_at.back()).map(|it| it.0.clone());
-            let Some(oldest) = oldest else { return };
-            stocks.remove(&oldest);
-        }
-        stocks.insert(kind.clone(), Stock::default());
-    }
-
-    /// A postmaster that began from this configuration. Only a fork's start opens a special stock,
-    /// since other branches start seldom.
+    /// A postmaster that began from this postmaster configuration.
     pub async fn take(
         &self,
-        config: &ServerConfig,
-        is_fork: bool,
+        postmaster_config: &PostmasterConfig,
     ) -> Result<(Postmaster, Endpoints)> {
-        let kind = kind_of(config);
-        if !is_special(&kind) || is_fork && config.choices.options.is_default() {
-            self.open_stock(&kind);
-        }
-        let spare = self.stock(&kind).and_then(|mut stock| {
-            stock.note_start(self.at_rest(&kind), Instant::now());
+        let spare = self.stock(postmaster_config.version).and_then(|mut stock| {
+            stock.note_start(self.at_rest, Instant::now());
             let ready = &mut stock.ready;
             ready.retain(|(_, (postmaster, _))| postmaster.termination.check().is_ok());
-            let suitable = ready.iter().position(|(own, _)| own == config);
+            let suitable = ready.iter().position(|(own, _)| own == postmaster_config);
             // An unsuitable one makes room, so that the stock follows what is asked for.
             ready.remove(suitable.unwrap_or(0)).filter(|_| suitable.is_some())
         });
         match spare {
             Some((_, spare)) => Ok(spare),
-            None => {
-                METRICS.starts_without_spare.inc();
-                self.launcher.start(config).await
-            }
+            None => self.launcher.start(postmaster_config).await,
         }
     }
 
-    /// Makes up the stock, in the background, with postmasters of this configuration.
-    pub fn restock(self: &Arc<Self>, config: &ServerConfig) {
-        let kind = kind_of(config);
-        let Some(mut stock) = self.stock(&kind) else { return };
+    /// Makes up the stock, in the background, with postmasters of this postmaster configuration.
+    pub fn restock(self: &Arc<Self>, postmaster_config: &PostmasterConfig) {
+        let Some(mut stock) = self.stock(postmaster_config.version) else { return };
         let room = || (Memory::of_machine().surplus() / self.spare_bytes) as usize;
-        let at_rest = self.at_rest(&kind);
-        let wanted = stock.target(at_rest, Instant::now(), room);
+        let wanted = stock.target(self.at_rest, Instant::now(), room);
         while stock.size() < wanted {
             stock.starting += 1;
             let is_urgent = stock.size() <= wanted.div_ceil(2);
             let delay = if is_urgent { Duration::ZERO } else { RESTOCKED_AFTER };
-            tokio::spawn(self.clone().add(config.clone(), delay));
-            if stock.size() > at_rest && stock.grown_at.replace(Instant::now()).is_none() {
-                tokio::spawn(self.clone().trim_until_at_rest(kind.clone()));
+            tokio::spawn(self.clone().add(postmaster_config.clone(), delay));
+            if stock.size() > self.at_rest && stock.grown_at.replace(Instant::now()).is_none() {
+                tokio::spawn(self.clone().trim_until_at_rest(postmaster_config.version));
             }
         }
     }
 
-    async fn add(self: Arc<Self>, config: ServerConfig, delay: Duration) {
+    async fn add(self: Arc<Self>, postmaster_config: PostmasterConfig, delay: Duration) {
         tokio::time::sleep(delay).await;
         if self.stocks.lock().is_none() {
             return;
         }
-        let started = self.launcher.start(&config).await;
-        let Some(mut stock) = self.stock(&kind_of(&config)) else { return };
+        let started = self.launcher.start(&postmaster_config).await;
+        let Some(mut stock) = self.stock(postmaster_config.version) else { return };
         stock.starting -= 1;
         match started {
-            Ok(spare) => stock.ready.push_back((config, spare)),
+            Ok(spare) => stock.ready.push_back((postmaster_config, spare)),
             Err(error) => tracing::warn!(%error, "cannot prepare a spare compute"),
         }
         assert!(stock.size() <= GROWTH_MAX * self.at_rest);
     }
 
-    async fn trim_until_at_rest(self: Arc<Self>, kind: Kind) {
+    async fn trim_until_at_rest(self: Arc<Self>, version: PostgresVersion) {
         loop {
             tokio::time::sleep(TRIM_INTERVAL).await;
             let memory = Memory::of_machine();
-            let Some(mut stock) = self.stock(&kind) else { return };
-            stock.trim(self.at_rest(&kind), Instant::now(), memory);
+            let Some(mut stock) = self.stock(version) else { return };
+            stock.trim(self.at_rest, Instant::now(), memory);
             if stock.grown_at.is_none() {
                 return;
             }
@@ -210,14 +171,6 @@ impl Spares {
         *self.stocks.lock() = None;
         self.launcher.emptied().await;
     }
-}
-
-fn kind_of(config: &ServerConfig) -> Kind {
-    (config.postmaster.version, config.choices.clone())
-}
-
-fn is_special((_, choices): &Kind) -> bool {
-    *choices != Choices::default()
 }
 
 #[cfg(test)]

@@ -43,7 +43,7 @@ impl Capacity {
             },
             budget: options.scratch_disk.unwrap_or(u64::MAX),
             cached: host_memory.map_or(u64::MAX, |it| cached_in(it / HOST_MEMORY_PARTS)),
-            shared_buffers: options.shared_buffers_within_disk(options.shared_buffers),
+            shared_buffers: options.effective_shared_buffers(),
         }
     }
 

@@ -15,9 +15,7 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{SendFlags, Shutdown};
 use silt_base::{Error, Result, waits};
-use silt_preload_protocol::{
-    Connection, Encryption, NewSession, SESSIONS_MAX, SessionSlot, monotonic_nanos,
-};
+use silt_preload_protocol::{Connection, Encryption, NewSession, SESSIONS_MAX, monotonic_nanos};
 use silt_tls_records::{Keys, Writer};
 use silt_wire::protocol::compute::{ClientInfo, TlsInfo};
 use tokio::io::AsyncWriteExt;
@@ -87,8 +85,6 @@ pub struct Session {
     is_hidden: bool,
     /// Whether a tenant's session is refused if its role is a superuser.
     pub is_app_ordinary: bool,
-    /// That of the passwords which it sets.
-    pub password_epoch: Option<u128>,
 }
 
 impl Sessions {
@@ -116,43 +112,13 @@ impl Sessions {
         if state.clients == 0 { state.last_closed.elapsed() } else { Duration::ZERO }
     }
 
-    /// How long no client has come, gone, sent anything or been sent anything.
-    pub fn quiet_for(&self) -> Duration {
-        self.quiet_in(&self.state.borrow())
-    }
-
-    fn quiet_in(&self, state: &State) -> Duration {
-        let now = monotonic_nanos();
-        let quiet = self.slots_of_clients(state).map(|slot| match slot.answered_at.load(Relaxed) {
-            0 => Duration::ZERO,
-            answered_at => Duration::from_nanos(now.saturating_sub(answered_at)),
-        });
-        quiet.fold(state.last_closed.elapsed(), Duration::min)
-    }
-
-    fn slots_of_clients<'a>(&'a self, state: &'a State) -> impl Iterator<Item = &'a SessionSlot> {
-        let slots = state.slots.iter().zip(&self.postmaster.control.sessions);
-        slots.filter(|(owner, _)| **owner == Some(Owner::Client)).map(|(_, slot)| &**slot)
-    }
-
-    /// Whether any client may be waiting for a notification.
-    pub fn is_any_listening(&self) -> bool {
-        self.slots_of_clients(&self.state.borrow()).any(|slot| slot.listens.load(Relaxed) != 0)
-    }
-
-    /// Like [`Self::close_if_idle`], but it ends sessions that have been quiet for `limit`.
-    pub fn close_if_quiet(&self, limit: Duration) {
-        let state = self.state.borrow();
-        if self.quiet_in(&state) >= limit {
-            self.closing.end(Error::unavailable("it was idle"));
-        }
-    }
-
     /// Whether Postgres is likely to be running a query, or to be sent the next at once.
     pub fn are_active(&self) -> bool {
         let lately = monotonic_nanos().saturating_sub(THINKING_TIME.as_nanos() as u64);
         let state = self.state.borrow();
-        self.slots_of_clients(&state).any(|it| !(1..lately).contains(&it.answered_at.load(Relaxed)))
+        state.slots.iter().zip(&self.postmaster.control.sessions).any(|(owner, slot)| {
+            *owner == Some(Owner::Client) && !(1..lately).contains(&slot.answered_at.load(Relaxed))
+        })
     }
 
     /// Closes the compute if it has been idle for `limit`. No session can begin in between.
@@ -223,7 +189,6 @@ impl Sessions {
             forwarded: None,
             is_hidden: false,
             is_app_ordinary: self.is_app_ordinary,
-            password_epoch: None,
         })
     }
 }
@@ -292,9 +257,7 @@ impl Session {
                 has_tls: tls.is_some(),
                 is_tenants,
                 is_hidden: self.is_hidden,
-                is_forwarded: self.forwarded.is_some(),
                 refuses_superuser: is_tenants && self.is_app_ordinary,
-                password_epoch: self.password_epoch,
                 connection: info.map(connection),
             };
             postmaster.hand_over(&session, socket.as_fd(), theirs.as_fd()).await?;
