@@ -13,9 +13,7 @@ pub async fn listed_layers(objects: &Objects, folder: &Path) -> Result<Option<(u
     let Some(home) = home_of(folder) else { return Ok(None) };
     let Some((_, manifest)) = home.newest_manifest(objects, None).await? else { return Ok(None) };
     let layers = manifest.runs.iter().flat_map(|run| &run.layers);
-    // Those from before a split lie in another folder.
-    let here = layers.filter(|it| !matches!(home, Home::Timeline(name) if name.shard != it.shard));
-    Ok(Some(here.fold((0, 0), |(count, bytes), it| (count + 1, bytes + it.bytes()))))
+    Ok(Some(layers.fold((0, 0), |(count, bytes), it| (count + 1, bytes + it.bytes()))))
 }
 
 fn home_of(folder: &Path) -> Option<Home> {

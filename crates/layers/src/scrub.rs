@@ -4,12 +4,12 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use silt_base::{Context, Error, ErrorKind, ImageId, Lsn, Result, Shard, TenantId, TimelineId};
+use silt_base::{Context, Error, ErrorKind, ImageId, Lsn, Result};
 use silt_objects::Objects;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::TimelineName;
-use crate::format::{Block, LayerId, LayerRecord, Manifest};
+use crate::format::{Block, LayerId, Manifest};
 use crate::image::image_manifest;
 use crate::storage::{Home, Layer};
 use crate::store::Shared;
@@ -48,41 +48,9 @@ pub async fn scrub_image(objects: &Objects, id: ImageId) -> Result<Scrub> {
     }
 }
 
-/// Checks the newest manifest of one shard, without its ancestors and without the layers that it
-/// has from before a split. Having none is no fault.
+/// Checks the newest manifest of one shard, without its ancestors. Having none is no fault.
 pub async fn scrub_timeline(objects: &Objects, name: TimelineName) -> Result<Scrub> {
     scrub_newest(objects, Home::Timeline(name), None).await
-}
-
-/// Checks once each layer that one of a timeline's `count` shards has from before a split.
-pub async fn scrub_inherited(
-    objects: &Objects,
-    tenant: TenantId,
-    timeline: TimelineId,
-    count: u8,
-) -> Result<Scrub> {
-    let home = |shard| Home::Timeline(TimelineName { tenant, timeline, shard });
-    let (mut scrub, mut checked, mut intact) = (Scrub::default(), None, HashSet::new());
-    // A collection may be under way, so a problem counts only if the same layers are still listed.
-    while checked.is_none() || !scrub.problems.is_empty() {
-        let mut layers = Vec::new();
-        for shard in Shard::all(count) {
-            match home(shard).current_manifest(objects, None).await {
-                // The shard's own scrub reports that.
-                Err(error) if !error.is_retryable() => {}
-                found => layers.extend(found?.into_iter().flat_map(|it| layers_of(it.1))),
-            }
-            layers.retain(|layer| layer.shard.count != count);
-            layers.sort_by_key(|layer| layer.id.0);
-            layers.dedup_by_key(|layer| layer.id);
-        }
-        let ids = Some(Vec::from_iter(layers.iter().map(|layer| layer.id)));
-        if std::mem::replace(&mut checked, ids) == checked {
-            break;
-        }
-        scrub = check(objects, home(Shard::first_of(count)), layers, &mut intact, None).await?;
-    }
-    Ok(scrub)
 }
 
 /// Within a `store`, each check takes a merge turn, which bounds the memory of all scrubs together.
@@ -94,17 +62,10 @@ pub(crate) async fn scrub_newest(
     let (mut scrub, mut checked, mut intact) = (Scrub::default(), None, HashSet::new());
     // The owner may be replacing layers, so a problem counts only if the manifest is still newest.
     while checked.is_none() || !scrub.problems.is_empty() {
-        match home.current_manifest(objects, checked).await {
+        match home.newest_manifest(objects, checked).await {
             Ok(Some((name, manifest))) => {
                 checked = Some(name);
-                let is_own = |layer: &LayerRecord| match home {
-                    Home::Timeline(name) => layer.shard == name.shard,
-                    Home::Image(_) => true,
-                };
-                let reaches = manifest.position;
-                let layers = layers_of(manifest).filter(is_own).collect();
-                scrub =
-                    Scrub { reaches, ..check(objects, home, layers, &mut intact, store).await? };
+                scrub = check(objects, home, manifest, &mut intact, store).await?;
             }
             Ok(None) => break,
             Err(error) => return scrub.note(error).map(|()| scrub),
@@ -113,18 +74,15 @@ pub(crate) async fn scrub_newest(
     Ok(scrub)
 }
 
-fn layers_of(manifest: Manifest) -> impl Iterator<Item = LayerRecord> {
-    manifest.runs.into_iter().flat_map(|run| run.layers)
-}
-
 async fn check(
     objects: &Objects,
     home: Home,
-    mut layers: Vec<LayerRecord>,
+    manifest: Manifest,
     intact: &mut HashSet<LayerId>,
     store: Option<&Arc<Shared>>,
 ) -> Result<Scrub> {
-    let mut scrub = Scrub::default();
+    let mut scrub = Scrub { reaches: manifest.position, ..Scrub::default() };
+    let mut layers = Vec::from_iter(manifest.runs.into_iter().flat_map(|run| run.layers));
     let unchecked = layers.iter().filter(|record| !intact.contains(&record.id));
     let unchecked = Vec::from_iter(unchecked.map(|record| Layer::stored(home, record.clone())));
     let start = |layer: Arc<Layer>| {

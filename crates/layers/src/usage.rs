@@ -1,61 +1,35 @@
-//! Tells from its manifests how much of a timeline is stored for some of its readers.
+//! Tells from a manifest how much of a shard is stored for some of its readers.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use silt_base::{Context, ErrorKind, Key, Lsn, Result, Shard, TenantId, TimelineId};
+use silt_base::{Context, ErrorKind, Key, Lsn, Result};
 use silt_objects::Objects;
 
 use crate::TimelineName;
-use crate::format::{Block, Directory, LayerRecord, Manifest};
+use crate::format::{Block, Directory, LayerRecord};
 use crate::storage::{Home, Layer};
 
 const SAMPLES_MAX: u64 = 1024;
-const SHARDS_AT_ONCE: usize = 4;
 const LAYERS_AT_ONCE: usize = 4;
 
 /// About how many bytes are stored for `positions`, and for the history window up to the last of
 /// them. [`Lsn::MAX`] stands for the head. An old version counts for the last position that reads it.
 ///
 /// Where layers hold later versions too, it reads one block for every `sampled_every` bytes.
-/// A shard that is damaged counts for nothing, and a layer that several list counts once.
 pub async fn bytes_stored_for(
     objects: &Objects,
-    (tenant, timeline): (TenantId, TimelineId),
-    shard_count: u8,
+    name: TimelineName,
     positions: &BTreeSet<Lsn>,
     sampled_every: u64,
 ) -> Result<u64> {
-    let Some(&reach) = positions.last() else { return Ok(0) };
-    let counted = &Mutex::new(HashSet::new());
-    let measure = |shard| async move {
-        let home = Home::Timeline(TimelineName { tenant, timeline, shard });
-        let Some((_, manifest)) = home.current_manifest(objects, None).await? else { return Ok(0) };
-        let runs = manifest.runs.iter().filter(|run| run.after < reach);
-        let layers = runs.flat_map(|run| &run.layers).filter(|it| counted.lock().insert(it.id));
-        let (whole, mixed): (Vec<&LayerRecord>, _) = layers.partition(|it| it.newest <= reach);
-        let bytes = whole.iter().map(|it| it.bytes()).sum::<u64>()
-            + sample(objects, home, &mixed, reach, sampled_every).await?;
-        // This is below zero if a sibling has counted the layers.
-        Result::<_>::Ok(bytes as i64 - bytes_for_others(&manifest, positions, reach) as i64)
-    };
-    let mut shares = stream::iter(Shard::all(shard_count)).map(measure).buffered(SHARDS_AT_ONCE);
-    let mut bytes = 0;
-    while let Some(share) = shares.next().await {
-        match share {
-            Err(error) if error.kind() == ErrorKind::Damaged => {
-                tracing::warn!(%error, "a shard does not count against its storage limit");
-            }
-            share => bytes += share?,
-        }
-    }
-    Ok(bytes.max(0) as u64)
-}
-
-/// What the surveys say is stored only for positions before `reach` that are not among `positions`.
-fn bytes_for_others(manifest: &Manifest, positions: &BTreeSet<Lsn>, reach: Lsn) -> u64 {
-    let mut bytes = 0;
+    let home = Home::Timeline(name);
+    let newest = home.newest_manifest(objects, None).await?;
+    let Some(((_, manifest), &reach)) = newest.zip(positions.last()) else { return Ok(0) };
+    let layers = manifest.runs.iter().filter(|run| run.after < reach).flat_map(|run| &run.layers);
+    let (whole, mixed): (Vec<&LayerRecord>, _) = layers.partition(|it| it.newest <= reach);
+    let mut bytes = whole.iter().map(|it| it.bytes()).sum::<u64>()
+        + sample(objects, home, &mixed, reach, sampled_every).await?;
     let mut first = Key::MIN;
     for (&last, survey) in &manifest.surveys {
         // What was read at the survey's own end may be read at the head still.
@@ -69,10 +43,10 @@ fn bytes_for_others(manifest: &Manifest, positions: &BTreeSet<Lsn>, reach: Lsn) 
         });
         let (stored, raw) =
             surveyed.fold((0, 0), |(stored, raw), it| (stored + it.bytes(), raw + it.raw_bytes));
-        bytes += (foreign as f64 * stored as f64 / raw.max(1) as f64) as u64;
+        bytes = bytes.saturating_sub((foreign as f64 * stored as f64 / raw.max(1) as f64) as u64);
         first = last.successor().unwrap_or(Key::MAX);
     }
-    bytes
+    Ok(bytes)
 }
 
 /// Estimates how much of `layers` lies at or before `reach`, from blocks at even distances.

@@ -94,7 +94,7 @@ impl Owner {
     /// Earlier releases delete every layer of an image that its manifest does not list yet. Only the
     /// first shard rewrites, since all would do the same. Readers take a lone layer for final.
     fn may_rewrite(&self, image: &Snapshot) -> bool {
-        self.core.shared.cluster_version() >= ClusterVersion::PRIMARIES
+        self.core.shared.cluster_version() >= ClusterVersion::CHECKED_STATE
             && self.core.shard().number == 0
             && image.stored.iter().any(|run| run.layers.len() > 1)
     }

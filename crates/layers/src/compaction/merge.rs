@@ -50,10 +50,7 @@ impl Core {
         let mut output = Output::new(self, runs, ranges::clip(erasures, &keys), to).await;
         let mut merged = Merged::open_range(self, runs, keys, &|_, _| false).await?;
         while let Some(entry) = merged.next().await? {
-            // A layer from before a split also has the siblings' keys.
-            if self.shard().holds(entry.key) {
-                output.push(&entry).await?;
-            }
+            output.push(&entry).await?;
         }
         output.finish().await
     }

@@ -13,7 +13,7 @@ use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use silt_base::{Context, Result, Shard};
+use silt_base::{Context, Result};
 
 use super::portion::{Portion, Stretches};
 use super::{ActiveShard, Member, Place, Residency, ShardName};
@@ -113,12 +113,9 @@ impl Residency {
         }
     }
 
-    /// During a split, two shards may have one number and so one file. The new shard gets it.
-    fn to_saved(&self, (tenant, shard): ShardName) -> Option<(SavedShard, Details, Lent)> {
+    fn to_saved(&self, name: ShardName) -> Option<(SavedShard, Details, Lent)> {
         let state = self.state.lock();
-        let with_count = |count| (tenant, Shard { count, ..shard });
-        let mut namesakes = state.shards.range(with_count(0)..=with_count(u8::MAX));
-        let (&name, shard) = namesakes.rfind(|(_, shard)| shard.place != Place::default())?;
+        let shard = state.shards.get(&name).filter(|shard| shard.place != Place::default())?;
         let members = shard.members.iter().map(|(&home, member)| SavedMember {
             home,
             last_used: member.last_used,
@@ -147,7 +144,7 @@ fn decode(bytes: &[u8]) -> Result<(SavedShard, Details, Lent)> {
 
 #[cfg(test)]
 mod tests {
-    use silt_base::TenantId;
+    use silt_base::{Shard, TenantId};
 
     use super::*;
 

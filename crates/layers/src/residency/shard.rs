@@ -37,7 +37,7 @@ impl Listing {
 
     /// What the newest manifest lists, if there is one.
     pub async fn newest(objects: &Objects, home: Home) -> Result<Self> {
-        let (name, manifest) = home.current_manifest(objects, None).await?.unzip();
+        let (name, manifest) = home.newest_manifest(objects, None).await?.unzip();
         let runs = manifest.unwrap_or_default().runs.into_iter();
         let runs = Vec::from_iter(runs.map(|run| SortedRun::from_record(home, run)));
         Ok(Self::new(&runs, name, false))
@@ -155,12 +155,7 @@ impl ActiveShard {
         member.portions = new.layers().filter_map(portion).collect();
         member.runs = new.runs.iter().map(Arc::downgrade).collect();
         if !new.is_owners {
-            // A sibling on this server may still list a layer from before a split.
-            let is_shared = |layer: &Layer| {
-                matches!(layer.home, Home::Timeline(_)) && layer.record.shard != shard
-            };
-            let layers = old.values().map(|it| it.layer.clone());
-            self.replaced.extend(layers.filter(|layer| !is_shared(layer)));
+            self.replaced.extend(old.values().map(|it| it.layer.clone()));
         }
         self.pin(chunks);
     }

@@ -101,15 +101,6 @@ impl Home {
         self.prefix().join("manifests")
     }
 
-    pub fn is_manifest(self, path: &Path) -> bool {
-        path.prefix_matches(&self.manifests())
-    }
-
-    /// Whether it is the object that [`Self::objects_before`] puts to check its listing.
-    pub fn is_end_marker(path: &Path) -> bool {
-        path.filename() == Some(END_OF_LAYERS)
-    }
-
     /// Lists again past the oldest owner epoch that it has found, since one epoch's deleted
     /// manifests may be enough to hide those of the epochs before.
     async fn manifest_names(self, objects: &Objects) -> Result<BTreeSet<ManifestName>> {
@@ -318,7 +309,8 @@ impl ManifestName {
 pub async fn layers_of(objects: &Objects, tenant: TenantId) -> Result<Vec<(TimelineId, LayerId)>> {
     let identify = |path: &Path| {
         let timeline = path.parts().nth(2)?.as_ref().parse().ok()?;
-        Some((timeline, layer_id(path)?))
+        let id = u128::from_str_radix(split_name(path)?.1.split('-').next()?, 16).ok()?;
+        Some((timeline, LayerId(id.to_be_bytes())))
     };
     let paths = list(objects, &silt_objects::tenant_prefix(tenant)).await?;
     Ok(paths.iter().filter_map(identify).collect())
@@ -339,12 +331,6 @@ pub async fn overflow_of(objects: &Objects, tenant: TenantId) -> Result<Vec<(Tim
 /// Who wrote the object.
 pub fn owner_epoch_of(path: &Path) -> Option<OwnerEpoch> {
     split_name(path).map(|(owner_epoch, _)| owner_epoch)
-}
-
-/// `None` for most objects that are no layers.
-pub fn layer_id(path: &Path) -> Option<LayerId> {
-    let id = u128::from_str_radix(split_name(path)?.1.split('-').next()?, 16).ok()?;
-    Some(LayerId(id.to_be_bytes()))
 }
 
 fn split_name(path: &Path) -> Option<(OwnerEpoch, &str)> {

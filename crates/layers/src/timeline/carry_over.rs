@@ -240,7 +240,6 @@ impl Successor<'_> {
 
     /// Copies the record at `position` to a run of its own. As in a draft, no chain is measured.
     async fn take_large_record(&mut self, run: &Arc<SortedRun>, position: Lsn) -> Result<()> {
-        tracing::debug!(large_record = position.0, "{} carries it over", self.core.home);
         let layers = self.copy(run, Lsn(position.0 - 1)..position).await?;
         self.next.spilled.push(SortedRun::new(self.next.open.after, position, layers));
         self.next.open = self.empty_after(position);

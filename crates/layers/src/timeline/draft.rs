@@ -145,7 +145,6 @@ impl Draft {
         // What follows may wait for reads.
         drop(turn);
         let core = layers.core.clone();
-        tracing::debug!(large_record = layers.position.0, "{} installs it", core.home);
         core.shared.threads.run(layers.install()).await.map_err(as_conflict)
     }
 

@@ -98,7 +98,7 @@ impl Timeline {
         log_suffices: impl Future<Output = bool>,
     ) -> Result<Self> {
         let home = Home::Timeline(name);
-        let fetch = || home.current_manifest(&shared.objects, None);
+        let fetch = || home.newest_manifest(&shared.objects, None);
         let manifest = Box::pin(async {
             if let Some(remembered) = shared.residency.last_manifest(home) {
                 return Ok((remembered, true));
@@ -250,17 +250,6 @@ impl Timeline {
         self.core.salvage(uploaded, upload).await
     }
 
-    /// Becomes a reader of all that `predecessor` has ingested, if that goes further. It is the same
-    /// timeline in a shard from before a split, which can no longer upload what may be the last copy.
-    pub async fn take_over(&self, predecessor: &Self) -> Result<()> {
-        assert!(self.core.home.predecessors().contains(&predecessor.core.home));
-        if predecessor.ingested() > self.ingested() {
-            predecessor.flush().await?;
-            self.core.take_over(&predecessor.core).await;
-        }
-        Ok(())
-    }
-
     /// Says whether a reader may spill to object storage when its disk is short, rather than wait
     /// for an owner. That is for as long as the catalog is silent.
     pub fn allow_overflow(&self, is_allowed: bool) {
@@ -294,13 +283,13 @@ impl Timeline {
     }
 }
 
-/// Whether some owner, confirmed or not, has uploaded the shard or a predecessor beyond `position`.
+/// Whether some owner, confirmed or not, has uploaded the shard beyond `position`.
 pub async fn is_stored_beyond(
     objects: &Objects,
     name: TimelineName,
     position: Lsn,
 ) -> Result<bool> {
-    Ok(!Home::Timeline(name).all_manifests_beyond(objects, position, &[]).await?.is_empty())
+    Ok(!Home::Timeline(name).manifests_beyond(objects, position, &[]).await?.is_empty())
 }
 
 /// Deletes all objects of one shard of a timeline that nobody reads any more. It may be repeated.

@@ -43,7 +43,7 @@ impl Parts {
     ) -> Result<Manifest> {
         let Core { shared, home, start, .. } = core;
         // Many an owner writes only one manifest, to which parts would only add requests.
-        if shared.cluster_version() < ClusterVersion::PRIMARIES || confirmed_upto == Lsn::ZERO {
+        if shared.cluster_version() < ClusterVersion::CHECKED_STATE || confirmed_upto == Lsn::ZERO {
             return Ok(snapshot.to_manifest(*start));
         }
         let layers_min = shared.tuning.part_layers;

@@ -32,7 +32,7 @@ impl Core {
     pub(super) async fn refresh_beyond(&self, position: Lsn) -> Result<()> {
         let _publishing = self.publishing.lock().await;
         let known = self.snapshot().manifest;
-        let newest = self.home.current_manifest(&self.shared.objects, known).await?;
+        let newest = self.home.newest_manifest(&self.shared.objects, known).await?;
         self.adopt_if_newer(newest, position).await
     }
 
@@ -43,7 +43,7 @@ impl Core {
         let (home, objects) = (self.home, self.shared.objects.clone());
         let (core, known) = (Arc::downgrade(self), self.snapshot().manifest);
         let refresh = async move {
-            let newest = home.current_manifest(&objects, known).await?;
+            let newest = home.newest_manifest(&objects, known).await?;
             let Some(core) = core.upgrade().filter(|_| newest.is_some()) else { return Ok(()) };
             let _publishing = core.publishing.lock().await;
             core.adopt_if_newer(newest, Lsn::ZERO).await
@@ -111,7 +111,7 @@ impl Core {
         except: &[ManifestName],
     ) -> Result<Option<Attempt>> {
         let _publishing = self.publishing.lock().await;
-        let found = self.home.all_manifests_beyond(&self.shared.objects, position, except).await?;
+        let found = self.home.manifests_beyond(&self.shared.objects, position, except).await?;
         let Some(nearest) = found.into_iter().min_by_key(|(_, it)| it.position) else {
             return Ok(None);
         };
@@ -122,21 +122,6 @@ impl Core {
             self.adopt(next, None).await?;
         }
         Ok(Some(Attempt { manifest, reach, is_adopted }))
-    }
-
-    /// Shares the runs of `predecessor`, whose other keys do no harm. As after [`Self::adopt_nearest`],
-    /// to own the timeline again then ingests what they have beyond the newest manifest.
-    pub(super) async fn take_over(&self, predecessor: &Self) {
-        let _publishing = self.publishing.lock().await;
-        let from = predecessor.snapshot();
-        let flushed = from.frozen.first().unwrap_or(&from.open).after;
-        self.update(|current| {
-            if flushed > current.open.ingested() {
-                let open = Arc::new(Memtable::new(flushed, self.shared.unflushed.empty_charge()));
-                let rest = Snapshot::clone(&from);
-                *current = Snapshot { frozen: Vec::new(), open, ownership: None, ..rest };
-            }
-        });
     }
 
     /// Reacts to a layer that could not be read. Returns `Ok` if the timeline no longer needs it.
@@ -165,12 +150,12 @@ impl Core {
     /// timeline was deleted, or the listing missed a manifest that was being replaced.
     async fn explain_loss(&self, layer: &Layer) -> Error {
         let name = self.snapshot().manifest.unwrap_or_default();
-        match self.home.has_manifest(&self.shared.objects, name).await {
-            Ok(false) => {
+        match self.home.manifest(&self.shared.objects, name).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
                 Error::unavailable(format_args!("{} was deleted, or is being rewritten", self.home))
             }
             Err(error) => error,
-            Ok(true) => Error::damaged(format_args!("{layer} is missing")),
+            Ok(_) => Error::damaged(format_args!("{layer} is missing")),
         }
     }
 

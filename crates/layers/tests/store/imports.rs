@@ -57,7 +57,7 @@ async fn small_tables_are_freed_once_the_upgrade_is_finished() {
     owner.free_image().await.unwrap();
     assert_eq!(stored(&world).await, before);
 
-    node.store.set_cluster_version(ClusterVersion::PRIMARIES);
+    node.store.set_cluster_version(ClusterVersion::CHECKED_STATE);
     owner.free_image().await.unwrap();
     assert!(stored(&world).await < before / 8, "{} of {before}", stored(&world).await);
     assert_eq!(scrub_image(&world.objects, IMAGE).await.unwrap().problems, [""; 0]);

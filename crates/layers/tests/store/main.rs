@@ -22,6 +22,5 @@ mod reads;
 mod residency;
 mod salvage;
 mod small_disk;
-mod splits;
 mod support;
 mod versioning;

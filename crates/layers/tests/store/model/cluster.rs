@@ -1,17 +1,13 @@
 //! Drives several nodes as page servers would, and checks every answer against the model.
 
 use std::collections::HashMap;
-use std::iter::successors;
-use std::sync::atomic::Ordering::Relaxed;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use silt_base::{Error, ErrorKind, Key, KeyRange, Lsn, Result, Shard};
 use silt_layers::{Backlog, Batch, Origin, Owner, Read, Timeline, TimelineName, Tuning};
-use tracing::subscriber::DefaultGuard;
 
-use super::large_records::LargeRecords;
 use super::truth::Truth;
 use crate::support::{IMAGE, Node, World, name};
 
@@ -24,33 +20,24 @@ pub struct Cluster {
     pub world: World,
     pub truth: Truth,
     pub random: ChaCha8Rng,
-    /// The shard on which the steps work.
     pub shard: Shard,
-    /// Set if every shard is at work: how far each has uploaded each branch.
-    pub uploads: Option<HashMap<(usize, Shard), Lsn>>,
     pub chain_max: u8,
     /// Whether new servers have so little disk that drafts are uploaded, and readers overflow.
     pub is_cramped: bool,
     pub servers: Vec<Server>,
     /// For each branch, the last server that a step had claim it.
     pub moved: HashMap<usize, usize>,
-    pub large_records: LargeRecords,
-    pub _listening: DefaultGuard,
 }
 
 pub struct Server {
     pub node: Node,
-    pub open: HashMap<(usize, Shard), Timeline>,
+    pub open: HashMap<usize, Timeline>,
     spill_bytes: u64,
 }
 
 impl Cluster {
     pub fn name(&self, branch: usize) -> TimelineName {
         TimelineName { shard: self.shard, ..name(branch as u128) }
-    }
-
-    fn is_split(&self) -> bool {
-        self.shard.count < self.world.split_count.load(Relaxed)
     }
 
     /// A server with sizes of its own, from absurdly small to ample.
@@ -100,11 +87,11 @@ impl Cluster {
         };
         let name = self.name(branch);
         let Server { node, open, .. } = &mut self.servers[server];
-        let timeline = match open.get(&(branch, name.shard)) {
+        let timeline = match open.get(&branch) {
             Some(timeline) => timeline.clone(),
             None => node.store.timeline(name, origin).await?,
         };
-        open.insert((branch, name.shard), timeline.clone());
+        open.insert(branch, timeline.clone());
         if self.is_cramped {
             timeline.allow_overflow(self.random.random_bool(0.9));
         }
@@ -120,9 +107,6 @@ impl Cluster {
         while timeline.ingested() < at {
             if timeline.ingested() < branch.trimmed {
                 let stored = timeline.refresh().await?;
-                if stored < branch.trimmed && self.is_split() {
-                    return Err(Error::unavailable("only its successors have that WAL"));
-                }
                 assert!(stored >= branch.trimmed, "log was trimmed that no manifest holds");
                 continue;
             }
@@ -170,7 +154,6 @@ impl Cluster {
 
     pub async fn upload(&mut self, server: usize, branch: usize) -> Result<()> {
         let uploaded = self.owner(server, branch).await?.upload().await?;
-        let uploaded = self.uploaded_everywhere(branch, uploaded);
         let branch = &mut self.truth.branches[branch];
         branch.trimmed = branch.trimmed.max(uploaded);
         Ok(())
@@ -185,9 +168,9 @@ impl Cluster {
             return;
         }
         let mut held = Vec::from_iter(open.keys().copied());
-        held.retain(|it| open[it].backlog().spilled_bytes > 0 && self.place(it.0) != server);
+        held.retain(|it| open[it].backlog().spilled_bytes > 0 && self.place(*it) != server);
         held.sort_unstable();
-        for (branch, _) in held {
+        for branch in held {
             let owner = self.place(branch);
             self.servers[owner].node.link.faults.lock().failure_chance /= 2.0;
             super::tolerate(self.upload(owner, branch).await);
@@ -206,7 +189,7 @@ impl Cluster {
     async fn keep_house(&self, server: usize) {
         let Server { node, open, spill_bytes } = &self.servers[server];
         let spilled: u64 = open.values().map(|it| it.backlog().spilled_bytes).sum();
-        for (&(branch, _), timeline) in open {
+        for (&branch, timeline) in open {
             let Backlog { unflushed_bytes, spilled_bytes, is_behind, .. } = timeline.backlog();
             let must_make_room = spilled > spill_bytes / 2 && unflushed_bytes + spilled_bytes > 0;
             let upload = async {
@@ -253,7 +236,7 @@ impl Cluster {
         }
     }
 
-    pub async fn try_check(
+    async fn try_check(
         &mut self,
         server: usize,
         branch: usize,
@@ -269,12 +252,11 @@ impl Cluster {
             let expected = self.truth.read(branch, *key, at);
             let is_right = value.map(|value| (version, value)) == expected;
             assert!(is_right, "wrong answer for {key} of branch {branch} at {at}");
-            let older = |it: &Lsn| Some(self.truth.read(branch, *key, Lsn(it.0 - 1))?.0);
-            let chain = successors(Some(version), older).take(records_replayed as usize);
-            // Only large records at a chain's end can escape a cut: the next ordinary one measures all.
-            let measured = chain.skip_while(|it| self.large_records.contains(*it)).count();
             // Nodes that measured a chain on either side of a cleanup may cut it at different places.
-            assert!(measured <= 2 * usize::from(self.chain_max), "{records_replayed} replayed");
+            assert!(
+                records_replayed <= 2 * u32::from(self.chain_max),
+                "{records_replayed} replayed"
+            );
         }
         self.check_changes(&timeline, branch, at).await?;
         let live = self.truth.keys.iter().filter(|it| range.contains(it) && self.shard.holds(**it));

@@ -5,7 +5,7 @@ pub mod faults;
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,7 +29,7 @@ use self::faults::Link;
 
 pub const IMAGE: ImageId = ImageId(1);
 pub const START: Lsn = Lsn(1000);
-pub const VERSION: ClusterVersion = ClusterVersion::PRIMARIES;
+pub const VERSION: ClusterVersion = ClusterVersion::CHECKED_STATE;
 /// That of release 0.3, whose directories have no pages.
 pub const OLD_VERSION: ClusterVersion = ClusterVersion::RECORDED_ENDINGS;
 pub const PAGE_BYTES: usize = 256;
@@ -120,8 +120,6 @@ pub struct World {
     /// That of the image, and of the nodes that start from now on.
     pub version: ClusterVersion,
     generations: Arc<Mutex<HashMap<TimelineName, Generation>>>,
-    /// The count of the last split. No shard of a smaller count is claimed or confirmed again.
-    pub split_count: Arc<AtomicU8>,
 }
 
 pub struct Node {
@@ -149,8 +147,7 @@ impl World {
         version: ClusterVersion,
         tuning: Tuning,
     ) -> Self {
-        let (generations, split_count) = Default::default();
-        let world = Self { objects, version, generations, split_count };
+        let world = Self { objects, version, generations: Arc::default() };
         let mut writer = ImageWriter::with_tuning(world.objects.clone(), IMAGE, version, tuning);
         for (key, value) in contents {
             writer.put(key, &value).await.unwrap();
@@ -272,13 +269,8 @@ impl Node {
     /// Claims a generation, which supersedes any other owner without its knowledge.
     pub async fn try_own(&self, timeline: &Timeline) -> Result<Owner> {
         let (name, generations) = (timeline.name(), &self.world.generations);
-        if name.shard.count < self.world.split_count.load(Relaxed) {
-            return Err(Error::superseded("the shard was split"));
-        }
-        let line = name.shard.predecessors().chain([name.shard]);
-        let last = |shard| generations.lock().get(&TimelineName { shard, ..name }).copied();
-        let claimed = line.filter_map(last).max().unwrap_or_default().next();
-        generations.lock().insert(name, claimed);
+        let claim = |generation: &mut Generation| *generation = generation.next();
+        let claimed = *generations.lock().entry(name).and_modify(claim).or_insert(Generation(1));
         self.claims.lock().insert(name, claimed);
         self.own_again(timeline).await
     }
@@ -286,20 +278,17 @@ impl Node {
     /// Owns a timeline under the generation that this node last claimed for it, if any.
     pub async fn own_again(&self, timeline: &Timeline) -> Result<Owner> {
         let (name, link) = (timeline.name(), self.link.clone());
-        let world = self.world.clone();
+        let generations = self.world.generations.clone();
         let claimed = *self.claims.lock().get(&name).ok_or(Error::superseded("never claimed"))?;
         let has_lost_catalog = self.has_lost_catalog.clone();
         let confirm: Confirm = Arc::new(move |generation, _| {
             if has_lost_catalog.load(Relaxed) {
                 return async { Err(Error::unavailable("the catalog is silent")) }.boxed();
             }
-            let (link, world) = (link.clone(), world.clone());
+            let (link, generations) = (link.clone(), generations.clone());
             async move {
-                let stands = async {
-                    world.generations.lock()[&name] == generation
-                        && name.shard.count >= world.split_count.load(Relaxed)
-                };
-                match link.request(stands).await.map_err(classify)? {
+                let newest = link.request(async { generations.lock()[&name] }).await;
+                match newest.map_err(classify)? == generation {
                     true => Ok(()),
                     false => Err(Error::superseded("a newer generation was claimed")),
                 }
