@@ -27,7 +27,6 @@
 //! | `images/<image>/` | a snapshot that tenants fork from | controllers; page servers free an import's |
 //! | `read-profiles/` | which pages computes have read | page servers |
 //! | `audit/`, `server-logs/` | the audit log, and Postgres's logs | controllers |
-//! | `usage/batches/`, `usage/tenants/<tenant>/` | what tenants have used, by the hour | controllers |
 //! | `tenants/<tenant>/<timeline>/<shard>/` | layers and manifests | the shard's owner |
 //! | `tenants/<tenant>/<timeline>/log/` | log that page servers have not uploaded yet | acceptors |
 //! | `tenants/<tenant>/<timeline>/dates/`, `dates-index` | when its WAL was saved | acceptors, controllers |
@@ -203,26 +202,9 @@ pub fn timeline_prefix(tenant: TenantId, timeline: TimelineId) -> Path {
     Path::from(format!("tenants/{tenant}/{timeline}"))
 }
 
-pub const SHARD_COUNTS: &str = "shard-counts";
-
-/// Has an empty object for each number of shards that the tenant was split into.
-pub fn shard_counts_prefix(tenant: TenantId) -> Path {
-    Path::from(format!("{SHARD_COUNTS}/{tenant}"))
-}
-
 /// Has a folder of Postgres logs for each timeline.
 pub fn server_logs_prefix(tenant: TenantId) -> Path {
     Path::from(format!("server-logs/{tenant}"))
-}
-
-/// Has an object for each day on which the tenant used anything.
-pub fn usage_prefix(tenant: TenantId) -> Path {
-    Path::from(format!("usage/tenants/{tenant}"))
-}
-
-/// Has nodes' readings of usage, until they are under [`usage_prefix`].
-pub fn usage_batches_prefix() -> Path {
-    Path::from("usage/batches")
 }
 
 pub const READ_PROFILES: &str = "read-profiles";

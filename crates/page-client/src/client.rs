@@ -7,11 +7,10 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_base::{Error, Key, KeyRange, Lineage, Lsn, NodeName, Result, Shard, TimelineId};
-use silt_wire::protocol::pages::{KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX};
+use silt_wire::protocol::pages::{KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Subject};
 
 use crate::failover::ShardRoute;
-use crate::layout::{Layout, Shards};
-use crate::request::{Form, HasWal, Ingest, ListChanges, Read, ReadWal, Request, Resolve, Scan};
+use crate::request::{Form, HasWal, Ingest, ListChanges, Read, Resolve, Scan};
 use crate::{Changes, Moment, Page, Routes, Servers, WalFingerprint};
 
 /// Long enough for every server of a shard to restart, because a read that fails fails a query.
@@ -26,7 +25,7 @@ const BATCHES_IN_FLIGHT_MAX: usize = 16;
 pub struct PageClient {
     lineage: Arc<Lineage>,
     form: Form,
-    layout: Arc<Layout>,
+    shards: Arc<[Arc<ShardRoute>]>,
     deadline: Duration,
     near: Arc<[NodeName]>,
 }
@@ -34,19 +33,27 @@ pub struct PageClient {
 impl PageClient {
     /// For `servers` that dial with a compute's credentials, which hold the lineage already.
     pub fn for_compute(servers: Servers, lineage: Arc<Lineage>, routes: Routes) -> Self {
-        Self::new(servers, lineage, false, routes)
+        Self::new(&servers, &lineage, None, routes)
     }
 
     /// For `servers` that dial with a controller's credentials.
     pub fn for_node(servers: Servers, lineage: Arc<Lineage>, routes: Routes) -> Self {
-        Self::new(servers, lineage, true, routes)
+        Self::new(&servers, &lineage, Some(&lineage), routes)
     }
 
-    fn new(servers: Servers, lineage: Arc<Lineage>, sends_lineage: bool, routes: Routes) -> Self {
+    fn new(
+        servers: &Servers,
+        of: &Arc<Lineage>,
+        sent: Option<&Arc<Lineage>>,
+        routes: Routes,
+    ) -> Self {
+        let shards = (0..of.shard_count.max(1)).map(|shard| {
+            Arc::new(ShardRoute::new(servers.clone(), Subject { lineage: sent.cloned(), shard }))
+        });
         let client = Self {
-            layout: Arc::new(Layout::new(servers, lineage.clone(), sends_lineage)),
-            lineage,
+            lineage: of.clone(),
             form: Form::Value { caller_caches: false },
+            shards: shards.collect(),
             deadline: DEFAULT_DEADLINE,
             near: Arc::default(),
         };
@@ -72,16 +79,20 @@ impl PageClient {
     }
 
     /// Takes effect at once, also for requests that are waiting. A shard for which `routes` names
-    /// no server keeps those that it had. More routes than before mean that the tenant was split.
+    /// no server keeps those that it had.
     pub fn set_routes(&self, routes: Routes) {
-        self.layout.set_routes(routes);
+        for (shard, order) in self.shards.iter().zip(routes) {
+            if !order.is_empty() {
+                shard.set_order(order);
+            }
+        }
     }
 
     /// Reads each shard from its stand-in, if it has one. A branch that has outlived a brief one, and
     /// reads what it has written itself, returns to the owner, which has to ingest that WAL anyway.
     pub fn begin_with(&self, stand_ins: &[Option<NodeName>]) {
         let fork = self.lineage.timeline.start;
-        for (shard, stand_in) in self.layout.shards().iter().zip(stand_ins) {
+        for (shard, stand_in) in self.shards.iter().zip(stand_ins) {
             stand_in.inspect(|&server| shard.stand_in(server, STAND_IN_SERVES, fork));
         }
     }
@@ -94,35 +105,29 @@ impl PageClient {
 
     /// Whether it now reads every shard from its own machine.
     pub fn is_near(&self) -> bool {
-        let shards = self.layout.shards();
-        shards.iter().all(|it| it.first_server().is_some_and(|it| self.near.contains(&it)))
+        self.shards.iter().all(|it| it.first_server().is_some_and(|it| self.near.contains(&it)))
     }
 
     /// Starts the handshakes, which take three round trips, ahead of the first read.
     pub fn connect_early(&self) {
-        self.layout.shards().iter().for_each(|shard| shard.connect_early());
+        self.shards.iter().for_each(|shard| shard.connect_early());
     }
 
     pub async fn get(&self, key: Key, at: Lsn) -> Result<Page> {
-        let read = |shards: Shards| async move { self.read_batch(&shards, vec![key], at).await };
-        let page = self.layout.run(read).await?.pop();
+        let page = self.read_batch(vec![key], at).await?.pop();
         page.ok_or_else(|| Error::internal("an empty reply passed its check"))
     }
 
     /// The pages of `keys` as of `at`, in the order of `keys`.
     pub async fn read(&self, keys: &[Key], at: Lsn) -> Result<Vec<Page>> {
-        self.layout.run(|shards| self.read_from(shards, keys, at)).await
-    }
-
-    async fn read_from(&self, shards: Shards, keys: &[Key], at: Lsn) -> Result<Vec<Page>> {
         let mut places: Vec<usize> = (0..keys.len()).collect();
-        places.sort_by_key(|&place| shard_of(&shards, keys[place]));
+        places.sort_by_key(|&place| self.shard_of(keys[place]));
         let batches: Vec<Vec<Key>> = places
-            .chunk_by(|&one, &next| shard_of(&shards, keys[one]) == shard_of(&shards, keys[next]))
+            .chunk_by(|&one, &next| self.shard_of(keys[one]) == self.shard_of(keys[next]))
             .flat_map(|of_one_shard| of_one_shard.chunks(KEYS_PER_READ_MAX))
             .map(|batch| batch.iter().map(|&place| keys[place]).collect())
             .collect();
-        let replies = stream::iter(batches).map(|batch| self.read_batch(&shards, batch, at));
+        let replies = stream::iter(batches).map(|batch| self.read_batch(batch, at));
         let pages: Vec<Page> = replies.buffered(BATCHES_IN_FLIGHT_MAX).try_concat().await?;
 
         let mut placed: Vec<(usize, Page)> = places.into_iter().zip(pages).collect();
@@ -137,13 +142,10 @@ impl PageClient {
 
     /// The first `limit` keys of `range` that exist at `at`, ascending, with their values.
     pub async fn scan(&self, range: KeyRange, at: Lsn, limit: usize) -> Result<Vec<(Key, Bytes)>> {
-        let (is_striped, range) = (range.start().kind == Key::STRIPED, &range);
-        let scan = |shards: Shards| async move {
-            let shards = if is_striped { &shards[..] } else { &shards[..1] };
-            let scans = shards.iter().map(|shard| self.scan_shard(shard, range.clone(), at, limit));
-            try_join_all(scans).await
-        };
-        let mut found = self.layout.run(scan).await?.concat();
+        let is_striped = range.start().kind == Key::STRIPED;
+        let shards = if is_striped { &self.shards[..] } else { &self.shards[..1] };
+        let scans = shards.iter().map(|shard| self.scan_shard(shard, range.clone(), at, limit));
+        let mut found = try_join_all(scans).await?.concat();
         found.sort_by_key(|(key, _)| *key);
         found.truncate(limit);
         Ok(found)
@@ -153,7 +155,8 @@ impl PageClient {
     /// timeline of the lineage must have written all that WAL.
     pub async fn changes(&self, after: Lsn, upto: Lsn) -> Result<Changes> {
         let request = ListChanges { timeline: self.lineage.timeline.id, after, upto };
-        let answers = self.ask_each(request).await?;
+        let ask = |shard| ShardRoute::call(shard, request.clone(), self.deadline);
+        let answers = try_join_all(self.shards.iter().map(ask).collect::<Vec<_>>()).await?;
         let keys = Vec::from_iter(answers.iter().flat_map(|it| it.keys.ranges()).cloned()).into();
         Ok(Changes { keys, ..answers[0] })
     }
@@ -167,18 +170,15 @@ impl PageClient {
         fingerprint: WalFingerprint,
     ) -> Result<bool> {
         let request = HasWal { timeline, at, fingerprint, patience: HAS_WAL_PATIENCE };
-        self.ask_first(request).await
+        self.shards[0].call(request, self.deadline).await
     }
 
     /// Has every shard ingest towards `wanted` for at most `patience`, and returns the position up
     /// to which all can be read without a wait. After a failover it may be lower than before.
     pub async fn ingest(&self, wanted: Lsn, patience: Duration) -> Result<Lsn> {
-        let positions = self.ask_each(Ingest { wanted, patience }).await?;
-        let reached = positions.into_iter().min().unwrap_or_default();
-        if reached < wanted {
-            self.layout.inquire_in_background();
-        }
-        Ok(reached)
+        let ask = |shard| ShardRoute::call(shard, Ingest { wanted, patience }, self.deadline);
+        let positions = try_join_all(self.shards.iter().map(ask).collect::<Vec<_>>()).await?;
+        Ok(positions.into_iter().min().unwrap_or_default())
     }
 
     /// Has each shard that has followed the writer's log read on. It asks one server of each, once.
@@ -188,53 +188,35 @@ impl PageClient {
             let (server, subject) = shard.first_choice()?;
             server.with_timeout(self.deadline).ingested(subject).await
         };
-        let shards = self.layout.shards();
-        let wakes = Vec::from_iter(shards.iter().map(|shard| wake(shard)));
+        let wakes = Vec::from_iter(self.shards.iter().map(|shard| wake(shard)));
         let answers = futures::future::join_all(wakes).await;
         !answers.iter().any(|it| it.as_ref().is_err_and(Error::is_retryable))
     }
 
     /// The end of the last whole record at or before both `moment` and `head`, a saved position.
     pub async fn resolve(&self, moment: Moment, head: Lsn) -> Result<Lsn> {
-        self.ask_first(Resolve { moment, head }).await
-    }
-
-    /// Some of the timeline's own WAL, from `from` to a record's end. WAL beyond `from` must be saved.
-    pub async fn read_wal(&self, from: Lsn) -> Result<Bytes> {
-        self.ask_first(ReadWal { timeline_start: self.lineage.timeline.start, from }).await
+        self.shards[0].call(Resolve { moment, head }, self.deadline).await
     }
 
     /// The stored read profile of `timeline`, which is in the lineage. It asks one server, once.
     pub async fn load_profile(&self, timeline: TimelineId) -> Result<Option<Bytes>> {
-        let (server, subject) = self.layout.shards()[0].first_choice()?;
+        let (server, subject) = self.shards[0].first_choice()?;
         server.load_profile(subject, timeline).await
     }
 
     /// Replaces it, in the same way.
     pub async fn store_profile(&self, timeline: TimelineId, profile: Bytes) -> Result<()> {
-        let (server, subject) = self.layout.shards()[0].first_choice()?;
+        let (server, subject) = self.shards[0].first_choice()?;
         server.store_profile(subject, timeline, profile).await
     }
 
-    async fn ask_first<R: Request>(&self, request: R) -> Result<R::Reply> {
-        let request = &request;
-        let ask =
-            |shards: Shards| async move { shards[0].call(request.clone(), self.deadline).await };
-        self.layout.run(ask).await
-    }
-
-    async fn ask_each<R: Request>(&self, request: R) -> Result<Vec<R::Reply>> {
-        let request = &request;
-        let ask = |shards: Shards| async move {
-            let calls = shards.iter().map(|shard| shard.call(request.clone(), self.deadline));
-            try_join_all(Vec::from_iter(calls)).await
-        };
-        self.layout.run(ask).await
+    fn shard_of(&self, key: Key) -> usize {
+        Shard::of(key, self.shards.len() as u8).number.into()
     }
 
     /// `keys` is not empty, and all belong to one shard.
-    async fn read_batch(&self, shards: &Shards, keys: Vec<Key>, at: Lsn) -> Result<Vec<Page>> {
-        let shard = &shards[shard_of(shards, keys[0])];
+    async fn read_batch(&self, keys: Vec<Key>, at: Lsn) -> Result<Vec<Page>> {
+        let shard = &self.shards[self.shard_of(keys[0])];
         let (timeline, form) = (self.lineage.timeline.id, self.form);
         shard.call(Read { timeline, at, keys, form }, self.deadline).await
     }
@@ -258,8 +240,4 @@ impl PageClient {
         }
         Ok(found)
     }
-}
-
-fn shard_of(shards: &Shards, key: Key) -> usize {
-    Shard::of(key, shards.len() as u8).number.into()
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use silt_base::{Context, Error, ErrorKind, Lsn, NodeName, Result, Shard};
+use silt_base::{Context, Error, ErrorKind, Lsn, NodeName, Result};
 use silt_wire::protocol::pages::{Client, Subject};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -34,7 +34,6 @@ const RETURN_INTERVAL: Duration = Duration::from_secs(2);
 /// The way to one shard of one timeline.
 pub(crate) struct ShardRoute {
     servers: Servers,
-    shard: Shard,
     subject: Subject,
     /// The owner first.
     order: watch::Sender<Vec<NodeName>>,
@@ -53,23 +52,18 @@ struct FailoverTarget {
 type Failures = HashMap<NodeName, Error>;
 
 impl ShardRoute {
-    pub fn new(servers: Servers, shard: Shard, subject: Subject) -> Self {
+    pub fn new(servers: Servers, subject: Subject) -> Self {
         Self {
             servers,
-            shard,
             subject,
             order: watch::Sender::default(),
             failover_target: Mutex::default(),
         }
     }
 
-    pub fn order(&self) -> Vec<NodeName> {
-        self.order.borrow().clone()
-    }
-
-    /// Requests that are waiting start again with the new servers, unless there are none.
+    /// Requests that are waiting start again with the new servers.
     pub fn set_order(&self, order: Vec<NodeName>) {
-        if !order.is_empty() && *self.order.borrow() != order {
+        if *self.order.borrow() != order {
             *self.failover_target.lock() = None;
             self.order.send_replace(order);
         }
@@ -90,7 +84,7 @@ impl ShardRoute {
 
     /// The server that would be asked first.
     pub fn first_server(&self) -> Option<NodeName> {
-        self.candidates(self.order()).first().copied()
+        self.candidates(self.order.borrow().clone()).first().copied()
     }
 
     /// The same, for a call that is not worth a failover.
@@ -121,7 +115,7 @@ impl ShardRoute {
         let Ok(answer) = answered.await else {
             let cause = failures.into_values().min_by_key(Error::may_be_local);
             let cause = cause.map(|error| format!(": {error}"));
-            let (shard, cause) = (self.shard.number, cause.unwrap_or_default());
+            let (shard, cause) = (self.subject.shard, cause.unwrap_or_default());
             return Err(Error::unavailable(format_args!(
                 "no page server of shard {shard} answered within {limit:?}{cause}"
             )));

@@ -1,12 +1,11 @@
 //! Reads a timeline's pages at a position, from whichever page servers can answer.
 //!
 //! A read names its position, so every page server gives the same answer and a read may be repeated
-//! anywhere. [`PageClient`] splits requests by shard and checks the replies, `layout` follows splits,
-//! `failover` chooses whom to ask, and [`Servers`] holds the connections.
+//! anywhere. [`PageClient`] splits requests by shard and checks the replies, `failover` chooses whom
+//! to ask, and [`Servers`] holds the connections.
 
 mod client;
 mod failover;
-mod layout;
 mod request;
 mod servers;
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use silt_base::{Error, Key, KeyRange, Lsn, Result, TimelineId};
 use silt_wire::protocol::pages::{
     Changes, Client, Moment, Page, Pages, Scanned, Subject, WalFingerprint,
@@ -184,36 +183,6 @@ impl Request for Ingest {
 
     async fn send(&self, to: &Client, about: Subject) -> Result<Lsn> {
         to.ingest(about, self.wanted, self.patience).await
-    }
-}
-
-#[derive(Clone)]
-pub(crate) struct ReadWal {
-    pub timeline_start: Lsn,
-    pub from: Lsn,
-}
-
-impl Request for ReadWal {
-    type Reply = Bytes;
-
-    fn needs(&self) -> Lsn {
-        self.timeline_start
-    }
-
-    /// The server may have to list the archive, and fetch megabytes from it.
-    fn patience(&self) -> Duration {
-        Duration::from_secs(10)
-    }
-
-    fn line(&self) -> Line {
-        Line::for_long_answer()
-    }
-
-    async fn send(&self, to: &Client, about: Subject) -> Result<Bytes> {
-        let wal = Some(to.read_wal(about, self.from).await?).filter(|it| !it.is_empty());
-        wal.ok_or_else(|| {
-            Error::unavailable(format_args!("no acceptor gives WAL at {}", self.from))
-        })
     }
 }
 

@@ -33,8 +33,6 @@ enum Mood {
 struct Scripted {
     mood: watch::Sender<Mood>,
     shard_count: u8,
-    /// The count after a split, and how the old shards then fail.
-    split: parking_lot::Mutex<Option<(u8, ErrorKind)>>,
     reads: AtomicU64,
     probes: AtomicU64,
 }
@@ -42,11 +40,7 @@ struct Scripted {
 impl Scripted {
     async fn answer(&self, subject: Subject, at: Lsn, keys: Vec<Key>) -> Result<Pages> {
         self.reads.fetch_add(1, SeqCst);
-        let shard = subject.shard_among(self.shard_count)?;
-        assert!(keys.iter().all(|&key| shard.holds(key)));
-        if let Some((_, kind)) = self.split.lock().filter(|(count, _)| *count != shard.count) {
-            return Err(Error::new(kind, "the shard was split"));
-        }
+        assert!(keys.iter().all(|&key| Shard::of(key, self.shard_count).number == subject.shard));
         let is_ready = |mood: &Mood| !matches!(mood, Mood::Frozen | Mood::Stuck | Mood::Ingesting);
         let at = match *self.mood.subscribe().wait_for(is_ready).await.unwrap() {
             Mood::Failing(kind) => return Err(Error::new(kind, "scripted")),
@@ -96,7 +90,7 @@ impl pages::Service for Scripted {
     ) -> Result<pages::Scanned> {
         // As if no more fitted in a reply.
         const KEYS_MAX: usize = 700;
-        let shard = of.shard_among(self.shard_count)?;
+        let shard = Shard { number: of.shard, count: self.shard_count };
         let mut keys =
             (0..BLOCKS).map(block).filter(|key| range.contains(key) && shard.holds(*key));
         let first = keys.by_ref().take(KEYS_MAX.min(limit as usize)).collect();
@@ -114,7 +108,7 @@ impl pages::Service for Scripted {
         after: Lsn,
         upto: Lsn,
     ) -> Result<pages::Changes> {
-        let shard = of.shard_among(self.shard_count)?;
+        let shard = Shard { number: of.shard, count: self.shard_count };
         let first = (0..BLOCKS).map(block).find(|key| shard.holds(*key));
         let keys = Vec::from_iter(first.map(|key| key..=key)).into();
         let (fingerprint_after, fingerprint_upto) = (None, None);
@@ -177,14 +171,6 @@ impl pages::Service for Scripted {
         Ok(())
     }
 
-    async fn inherited(&self, _: &Principal, _: Subject) -> Result<Inherited> {
-        Err(Error::invalid("no client asks"))
-    }
-
-    async fn last_split(&self, _: &Principal, _: TenantId) -> Result<Option<u8>> {
-        Ok(self.split.lock().map(|(count, _)| count))
-    }
-
     async fn cleanup_progress(&self, _: &Principal, _: Subject) -> Result<pages::CleanupProgress> {
         Ok(pages::CleanupProgress::default())
     }
@@ -223,10 +209,6 @@ impl pages::Service for Scripted {
 
     async fn end_residency(&self, _: &Principal, _: TenantId, _: Shard) -> Result<()> {
         Ok(())
-    }
-
-    async fn read_wal(&self, _: &Principal, _: Subject, _: Lsn) -> Result<bytes::Bytes> {
-        Err(Error::not_kept("it has no WAL"))
     }
 
     async fn load_profile(
@@ -274,8 +256,7 @@ fn rig(moods: &[Mood], shard_count: u8) -> Rig {
         let entry = NodeEntry { role: Role::PageServer, address: node.address().to_owned() };
         dialer.directory().learn([(node.name(), entry)]);
         let mood = watch::Sender::new(mood);
-        let (split, reads, probes) = Default::default();
-        let server = Arc::new(Scripted { mood, shard_count, split, reads, probes });
+        let server = Arc::new(Scripted { mood, shard_count, reads: 0.into(), probes: 0.into() });
         names.push(node.name());
         servers.push(server.clone());
         tokio::spawn(
@@ -459,28 +440,5 @@ async fn no_refusal_of_one_server_is_final_while_another_is_unavailable() {
         eventually(async || read.is_finished() || rig.servers[1].reads.load(SeqCst) > 3).await;
         rig.servers[1].mood.send_replace(Mood::Healthy);
         read.await.unwrap().unwrap();
-    }
-}
-
-#[tokio::test]
-async fn a_client_follows_a_split_with_new_routes_or_without() {
-    for (kind, is_told) in [
-        (ErrorKind::Unavailable, true),
-        (ErrorKind::Unavailable, false),
-        (ErrorKind::Damaged, false),
-    ] {
-        let rig = rig(&[Mood::Healthy; 2], 1);
-        rig.servers.iter().for_each(|server| *server.split.lock() = Some((4, kind)));
-        let client = rig.client.clone();
-        let scan = tokio::spawn(async move { client.scan(Key::MIN..=Key::MAX, AT, 1 << 20).await });
-        if is_told {
-            eventually(async || rig.servers[1].reads.load(SeqCst) > 0).await;
-            rig.client.set_routes(vec![rig.names.clone(); 4]);
-        }
-        let keys = scan.await.unwrap().unwrap().into_iter().map(|(key, _)| key);
-        assert!(keys.eq((0..BLOCKS).map(block)));
-        // Routes from before the split may still arrive.
-        rig.client.set_routes(vec![rig.names.clone()]);
-        read_one(rig.client).await.unwrap();
     }
 }

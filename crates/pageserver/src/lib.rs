@@ -28,8 +28,6 @@ mod profiles;
 mod reads;
 mod restores;
 mod service;
-mod slots;
-mod splits;
 mod tenants;
 
 use std::convert::Infallible;

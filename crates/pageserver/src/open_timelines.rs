@@ -16,14 +16,13 @@ use silt_base::{Context, Error, ErrorKind, Lsn, Result, TenantId, TimelineId, Ti
 use silt_layers::{Origin, Store, Timeline, TimelineName};
 use silt_wire::Node;
 use tokio::sync::{OnceCell, oneshot};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::sync::DropGuard;
 
 use crate::Options;
 use crate::access::Target;
 use crate::ingest::{Feed, IngestPool};
 use crate::last_copies::OtherCopy;
 use crate::ownership::Ownership;
-use crate::splits::uploaded_by_successors;
 use crate::tenants::{Tenant, Tenants};
 
 /// How many timelines of a lineage fetch their manifests side by side.
@@ -42,8 +41,6 @@ pub(crate) struct Resident {
     pub feed: Arc<Feed>,
     pub ownership: Ownership,
     pub tenant: Arc<Tenant>,
-    /// Cancelled once its shard is known to be split.
-    pub was_split: CancellationToken,
     /// `None` once it should leave as soon as it can.
     last_used: Mutex<Option<Instant>>,
     /// From the last search that found what it had ingested elsewhere too.
@@ -64,11 +61,6 @@ impl Resident {
         if let Some(used) = &mut *self.last_used.lock() {
             *used = Instant::now();
         }
-    }
-
-    /// Has it leave as soon as nothing needs it, unless it is used again first.
-    pub fn send_away(&self) {
-        *self.last_used.lock() = None;
     }
 
     pub fn is_idle_for(&self, idle: Duration) -> bool {
@@ -102,13 +94,7 @@ impl Resident {
             // The timeline was deleted.
             Err(error) if error.kind() == ErrorKind::NotFound => Lsn::MAX,
             // The owner may have uploaded it.
-            Err(_) if self.layers.refresh().await.is_ok() && self.layers.is_uploaded() => {
-                return true;
-            }
-            Err(_) => match uploaded_by_successors(self.feed.objects(), self.layers.name()).await {
-                Ok(reaches) if reaches >= ingested => reaches,
-                _ => return false,
-            },
+            Err(_) => return self.layers.refresh().await.is_ok() && self.layers.is_uploaded(),
         };
         *self.other_copy.lock() = Some(OtherCopy { reaches, began, ended: Instant::now() });
         true
@@ -188,7 +174,7 @@ impl OpenTimelines {
         for (name, slot) in self.slots.read().iter() {
             let is_meant = name.tenant == tenant && timeline.is_none_or(|id| id == name.timeline);
             if let Some(resident) = slot.get().filter(|it| is_meant && may_go(it)) {
-                resident.send_away();
+                *resident.last_used.lock() = None;
                 any_found = true;
             }
         }
@@ -221,13 +207,9 @@ impl OpenTimelines {
 
     /// `timeline`, if it is in memory. This does not count as a use.
     pub fn find(&self, target: &Target, timeline: &TimelineSpec) -> Option<Arc<Resident>> {
-        let resident = self.find_named(target.name_of(timeline))?;
+        let resident = Arc::clone(self.slots.read().get(&target.name_of(timeline))?.get()?);
         resident.feed.learn(timeline.membership.as_ref());
         Some(resident)
-    }
-
-    pub fn find_named(&self, name: TimelineName) -> Option<Arc<Resident>> {
-        self.slots.read().get(&name)?.get().cloned()
     }
 
     /// Fetches the manifests side by side, and completes from the eldest on. An ancestor that wrote
@@ -316,7 +298,6 @@ impl OpenTimelines {
             last_used: Mutex::new(Some(Instant::now())),
             other_copy: Mutex::default(),
             last_checked: Mutex::new(Instant::now()),
-            was_split: CancellationToken::new(),
             last_sought: Mutex::default(),
             opening,
             _parent: parent,

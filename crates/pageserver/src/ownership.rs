@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt};
-use silt_base::{Error, ErrorKind, Generation, Inherited, Lsn, Result, Retention, Shard};
+use silt_base::{ErrorKind, Generation, Lsn, Result, Retention, Shard};
 use silt_layers::{Confirm, Owner, Timeline, TimelineName};
 use silt_wire::Node;
 use silt_wire::health::Check;
@@ -38,10 +38,6 @@ impl Claims {
         lost: Option<Generation>,
     ) -> Result<Generation> {
         let mut claims = self.0.lock().await;
-        // Claims take turns, so the old shards' timelines would hold up the new ones with refusals.
-        if claims.keys().any(|held| held.count > name.shard.count) {
-            return Err(Error::superseded(format_args!("shard {} was split", name.shard)));
-        }
         if let Some(&generation) = claims.get(&name.shard).filter(|&&held| Some(held) > lost) {
             return Ok(generation);
         }
@@ -92,7 +88,7 @@ impl Ownership {
         let (node, name) = (self.node.clone(), self.layers.name());
         let uploaded = confirm(node.clone(), name, generation, Upload::default()).await?;
         let still_stands: Confirm = Arc::new(move |generation, new_bytes| {
-            let upload = Upload { new_bytes, ..Upload::default() };
+            let upload = Upload { reaches: Lsn::ZERO, new_bytes };
             confirm(node.clone(), name, generation, upload).map_ok(drop).boxed()
         });
         self.layers.own(generation, uploaded, still_stands).await
@@ -105,8 +101,7 @@ impl Ownership {
     pub async fn upload(&self) -> Result<Lsn> {
         self.as_owner(|owner| async move {
             let uploaded = owner.upload().await?;
-            let wal_needed_from = crate::slots::wal_needed_from(&self.layers, uploaded).await;
-            let upload = Upload { reaches: uploaded, new_bytes: 0, wal_needed_from };
+            let upload = Upload { reaches: uploaded, new_bytes: 0 };
             confirm(self.node.clone(), self.layers.name(), owner.generation(), upload).await?;
             Ok(uploaded)
         })
@@ -115,10 +110,6 @@ impl Ownership {
 
     pub async fn give_up_after(&self, last_kept: Lsn) -> Result<()> {
         self.as_owner(|owner| async move { owner.give_up_after(last_kept).await }).await
-    }
-
-    pub async fn inherited(&self) -> Result<Inherited> {
-        self.as_owner(|owner| async move { owner.inherited().await }).await
     }
 
     /// Returns false if the cleanup is still under way.

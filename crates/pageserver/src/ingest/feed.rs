@@ -11,7 +11,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use silt_base::{Error, ErrorKind, Lsn, Membership, PostgresVersion, Result, TimelineSpec};
 use silt_layers::Timeline;
-use silt_log_client::{Log, Reader};
+use silt_log_client::Log;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -99,10 +99,6 @@ impl Feed {
         self.lacking(Lsn::MAX).last().map_or(Lsn::MAX, |(feed, _)| feed.layers.ingested())
     }
 
-    pub fn objects(&self) -> &silt_objects::Objects {
-        &self.pool.objects
-    }
-
     pub fn lag(&self) -> u64 {
         Lsn(self.known_commit.load(Relaxed)).since(self.layers.ingested())
     }
@@ -111,12 +107,6 @@ impl Feed {
     pub async fn known_to_acceptors(&self, wanted: Lsn) -> Result<Lsn> {
         let membership = self.membership.borrow().clone();
         self.log(membership).last_known_saved(wanted).await
-    }
-
-    /// Reads the WAL from `from` on, apart from ingest.
-    pub fn wal_reader(&self, from: Lsn) -> Reader {
-        let membership = self.membership.borrow().clone();
-        self.log(membership).reader(from, self.pool.objects.clone())
     }
 
     pub(super) fn log(&self, membership: Option<Membership>) -> Log {
