@@ -9,8 +9,7 @@ use silt_base::{Error, Result};
 use silt_login::messages::{Message, Opening, SaslStep, Startup, malformed, send};
 use silt_login::steps::{Tls, challenge, hang_up, secure, send_during};
 use silt_login::tls::Client;
-use silt_wire::protocol::control::Login;
-use silt_wire::security::{PasswordStamp, Stranger};
+use silt_wire::security::Stranger;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -35,8 +34,6 @@ struct Proven {
     startup: Startup,
     /// SCRAM's last message, which has not been sent yet.
     reply: Vec<u8>,
-    /// Set if the password was its role's own.
-    role_password: Option<PasswordStamp>,
 }
 
 enum Arrival {
@@ -69,9 +66,7 @@ async fn arrive(state: &State, socket: TcpStream) -> Result<Arrival> {
     Ok(match opening {
         Ok(Opening::Startup(mut startup)) => {
             match authenticate(state, &mut client, &mut startup).await {
-                Ok((reply, role_password)) => {
-                    Arrival::Session(Proven { client, startup, reply, role_password })
-                }
+                Ok(reply) => Arrival::Session(Proven { client, startup, reply }),
                 Err(error) => Arrival::Refused(client, error),
             }
         }
@@ -81,51 +76,29 @@ async fn arrive(state: &State, socket: TcpStream) -> Result<Arrival> {
     })
 }
 
-/// Runs SCRAM, and returns its last message. A role's own password is checked by a gateway.
+/// Runs SCRAM, and returns its last message.
 async fn authenticate(
     state: &State,
     client: &mut Client,
     startup: &mut Startup,
-) -> Result<(Vec<u8>, Option<PasswordStamp>)> {
+) -> Result<Vec<u8>> {
     if let Some(fallback) = startup.negotiate() {
         send(&mut client.stream, &fallback.encode()).await?;
     }
     let binding = client.tls_info().map(|_| state.identity.channel_binding());
-    let (upstream, user) = (&state.upstream, startup.get("user")?.to_owned());
-    let owner = user.strip_suffix(Login::OWN_SUFFIX);
-    let role = upstream.role_in(owner.unwrap_or(&user));
-    startup.set("user", role);
-    // The user of the URL is challenged at once, with no question to a gateway first.
-    let own = match owner.is_some() || role != upstream.role() {
-        true => upstream.salting_of(role).await,
-        false => Ok(None),
-    };
-    let own_salting = own.as_ref().ok().and_then(Option::as_ref);
-    let proof =
-        challenge(own_salting.unwrap_or(&state.salting), binding, &mut client.stream).await?;
-    let verifier = match own_salting {
-        Some(salting) => salting.verifier_aside(&state.password).await?,
-        None => state.salted.clone().await?,
-    };
-    let proven = match proof.check(&verifier) {
-        Some(outcome) => Some((outcome, None)),
-        None if own?.is_none() => None,
-        None => upstream.check(role, proof).await?.map(|(outcome, stamp)| (outcome, Some(stamp))),
-    };
-    let (outcome, role_password) = proven.ok_or_else(|| {
+    let (exchange, proof) = challenge(&state.salt, binding, &mut client.stream).await?;
+    let outcome = exchange.finish(&proof, &state.password.clone().await?).ok_or_else(|| {
         Error::denied(
-            "password authentication failed: a forwarder takes the password of its own URL, or a \
-             role's own",
+            "password authentication failed: a forwarder takes the password of its own URL",
         )
     })?;
-    Ok((Message::sasl(SaslStep::Outcome, &outcome).encode(), role_password))
+    Ok(Message::sasl(SaslStep::Outcome, &outcome).encode())
 }
 
-async fn run_session(state: &State, proven: Proven) -> Result<()> {
-    let Proven { mut client, startup, reply, role_password } = proven;
+async fn run_session(state: &State, Proven { mut client, startup, reply }: Proven) -> Result<()> {
     let reply = client.encrypt(&reply)?;
     let wants_pass = state.upstream.has_rounds() && state.counters.may_reach_term_ports();
-    let begin = pin!(state.upstream.begin(startup, wants_pass, role_password));
+    let begin = pin!(state.upstream.begin(startup, wants_pass));
     match send_during(client.socket(), &reply, begin).await? {
         Ok(session) => {
             let _key = state.cancels.register(session.greeting.cancel_key, session.gateway);

@@ -9,14 +9,12 @@ use std::time::Duration;
 
 use silt_base::{Error, ErrorKind, Result, waits};
 use silt_login::forwarding::{Answer, Ask, BYTES_MAX, EXTENSION, TAG};
-use silt_login::scram::Proof;
 use silt_wire::Role;
 use silt_wire::protocol::compute::{self, SessionName};
 use silt_wire::protocol::control::Login;
-use silt_wire::security::{PasswordStamp, fail_login};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
-use crate::client::{Authenticated, IDLE_LOGIN_MAX, logged_name, refuse};
+use crate::client::{Authenticated, IDLE_LOGIN_MAX, refuse};
 use crate::messages::{Message, Opening, Startup, malformed, send};
 use crate::session::{Attached, take_place};
 use crate::silent_hosts::HOST_SILENCE_MAX;
@@ -32,10 +30,8 @@ pub async fn serve(gateway: &Gateway, mut client: Client, mut who: Authenticated
     let begin = async {
         let idle = timeout(IDLE_LOGIN_MAX, until_begin(gateway, &mut client, &who)).await;
         let expired = |_| Error::unavailable("this login has expired: log in again");
-        let Some((packet, wants_pass, role_password)) = idle.map_err(expired)?? else {
-            return Ok(None);
-        };
-        let startup = adopt_startup(&mut who, &packet, role_password).await?;
+        let Some((packet, wants_pass)) = idle.map_err(expired)?? else { return Ok(None) };
+        let startup = adopt_startup(&mut who, &packet).await?;
         // Counted first, so that a drain either waits for this session or has refused it.
         let _counted = gateway.runs.note_client();
         if gateway.runs.is_closed() {
@@ -81,7 +77,7 @@ async fn until_begin(
     gateway: &Gateway,
     client: &mut Client,
     who: &Authenticated,
-) -> Result<Option<(Vec<u8>, bool, Option<PasswordStamp>)>> {
+) -> Result<Option<(Vec<u8>, bool)>> {
     let _place = take_place(gateway, &who.credential.login)?;
     who.greet(client).await?;
     loop {
@@ -93,44 +89,18 @@ async fn until_begin(
                 "{EXTENSION} is only for `silt run` and `silt proxy`: connect without it"
             )));
         }
-        let login_of = |role| Login { role, ..who.credential.login.clone() };
-        let answer = match Ask::from_message(&message)? {
-            Ask::Begin { startup, wants_pass, role_password } => {
-                return Ok(Some((startup, wants_pass, role_password)));
+        match Ask::from_message(&message)? {
+            Ask::Begin { startup, wants_pass } => return Ok(Some((startup, wants_pass))),
+            Ask::Confirm { session, wants_holds } => {
+                let answer = confirm(gateway, session, wants_holds).await;
+                send(&mut client.stream, &answer.to_message().encode()).await?;
             }
-            Ask::Confirm { session, wants_holds } => confirm(gateway, session, wants_holds).await,
-            Ask::Salting { role } => {
-                let own = gateway.role_passwords.look_up(&login_of(role)).await;
-                match own.doubt.as_ref().filter(|_| !own.is_set()) {
-                    Some(doubt) => Answer::Unconfirmed(doubt.to_string()),
-                    None => Answer::Salting(own.salting().filter(|_| own.is_set()).cloned()),
-                }
-            }
-            Ask::Check { role, proof } => check(gateway, who, &login_of(role), &proof).await,
-        };
-        send(&mut client.stream, &answer.to_message().encode()).await?;
+        }
     }
-}
-
-/// A forwarder can guess at a role's password no faster than any other client.
-async fn check(gateway: &Gateway, who: &Authenticated, login: &Login, proof: &Proof) -> Answer {
-    let (peer, presented) = (who.info.address, Instant::now());
-    let own = gateway.role_passwords.look_up(login).await;
-    if let Some(proven) = own.check(proof) {
-        gateway.role_passwords.note_success(login, peer.ip(), &own);
-        return Answer::Proven(Some(proven));
-    }
-    fail_login(peer, &logged_name(login), presented).await;
-    own.doubt.map_or(Answer::Proven(None), |doubt| Answer::Unconfirmed(doubt.to_string()))
 }
 
 /// Parses the startup packet of the forwarder's client, and gives `who` the role that it names.
-async fn adopt_startup(
-    who: &mut Authenticated,
-    mut packet: &[u8],
-    role_password: Option<PasswordStamp>,
-) -> Result<Startup> {
-    assert!(who.role_password.is_none(), "a role's own password opens no other role");
+async fn adopt_startup(who: &mut Authenticated, mut packet: &[u8]) -> Result<Startup> {
     let Ok(Opening::Startup(mut startup)) = Opening::read(&mut packet).await else {
         return Err(malformed());
     };
@@ -147,12 +117,10 @@ async fn adopt_startup(
         )));
     }
     // The branch's password opens every ordinary role, and the operator's opens only one.
-    if login.role == Login::ADMIN_ROLE && role != Login::ADMIN_ROLE
-        || role_password.is_some_and(|stamp| !who.credential.goes_with(&stamp))
-    {
+    if login.role == Login::ADMIN_ROLE && role != Login::ADMIN_ROLE {
         return Err(Error::denied(format_args!("password authentication failed for {role:?}")));
     }
-    (who.role, who.role_password) = (role.into(), role_password);
+    who.role = role.into();
     who.credential.note_kept();
     Ok(startup)
 }

@@ -10,7 +10,6 @@ mod client;
 mod drain;
 mod forwarders;
 mod offers;
-mod role_passwords;
 mod routing;
 mod session;
 mod silent_hosts;
@@ -22,7 +21,7 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 use silt_base::metrics::{self, Counter, Gauge, Histogram};
 use silt_base::{FairShare, Result};
-use silt_login::{greeting as backend, messages, tls};
+use silt_login::{greeting as backend, messages, scram, tls};
 use silt_wire::security::{HandshakeQueue, PublicTls, PublicTlsOptions};
 use silt_wire::transport::lanes::{LaneOptions, Lanes};
 use silt_wire::{Incoming, Node, accept_patiently, protocol};
@@ -30,7 +29,6 @@ use tokio_util::task::TaskTracker;
 
 use cancel::{CancelKeys, KeySearch};
 use drain::Runs;
-use role_passwords::RolePasswords;
 use routing::Router;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -60,7 +58,6 @@ struct Gateway {
     tls: PublicTls,
     router: Router,
     replaced: silent_hosts::Replaced,
-    role_passwords: RolePasswords,
     cancel_keys: CancelKeys,
     key_search: KeySearch,
     /// By tenant. Operators have as many again, so that they can always get in.
@@ -117,7 +114,6 @@ async fn run_role(node: Node, options: Options) -> Result<()> {
         tls,
         router: Router::new(node.clone(), options.remember_logins_for),
         replaced: silent_hosts::Replaced::default(),
-        role_passwords: RolePasswords::new(node.clone()),
         cancel_keys: CancelKeys::default(),
         key_search: KeySearch::new(node.clone()),
         sessions: FairShare::new(options.sessions_max),

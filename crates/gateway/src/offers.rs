@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use quick_cache::sync::Cache;
 use silt_base::Result;
+use silt_login::scram::SaltedPassword;
 use silt_wire::protocol::control::{Login, Lookup};
 use silt_wire::protocol::gateway::Service;
-use silt_wire::security::Verifier;
 use silt_wire::{Principal, Role};
 use tokio::sync::OnceCell;
 
@@ -21,7 +21,7 @@ const OFFERS_MAX: usize = 4096;
 pub struct Offer {
     pub lookup: Lookup,
     /// The first login derives it, while its client does the same.
-    pub salted: OnceCell<Verifier>,
+    pub salted: OnceCell<SaltedPassword>,
     arrived_at: Instant,
 }
 

@@ -10,12 +10,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use silt_base::Result;
 use silt_wire::protocol::compute::{Admission, SessionName};
-use silt_wire::security::{PasswordStamp, Salting};
 use silt_wire::term_port::Pass;
 use silt_wire::transport::Tagged;
 
 use crate::messages::{Message, malformed};
-use crate::scram::Proof;
 
 /// The parameter of a forwarder's first packet. Its value is `1`.
 pub const EXTENSION: &str = "_pq_.silt_forwarder";
@@ -28,15 +26,10 @@ pub const BYTES_MAX: usize = 32 << 10;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Ask {
     /// Starts the connection's session. The user in `startup` is a role's plain name.
-    /// `role_password` is that of an [`Answer::Proven`], and only narrows what the session may be.
-    Begin { startup: Vec<u8>, wants_pass: bool, role_password: Option<PasswordStamp> },
+    Begin { startup: Vec<u8>, wants_pass: bool },
     /// Has the host of `session` ask a quorum. Unless the forwarder `wants_holds`, that session's
     /// backend waits for rounds of its own from now on.
     Confirm { session: SessionName, wants_holds: bool },
-    /// How the password that this role has in Postgres is salted. Its hash stays in the cluster.
-    Salting { role: String },
-    /// Whether a client of the forwarder has proven that password.
-    Check { role: String, proof: Proof },
 }
 
 /// From a gateway, which may instead send a fatal error and hang up.
@@ -52,10 +45,6 @@ pub enum Answer {
     Unconfirmed(String),
     /// The gateway is alive, and the compute is slow to start. Another answer follows.
     Waiting,
-    /// `None` if no password of the role's own opens the branch.
-    Salting(Option<Salting>),
-    /// SCRAM's last message, unless the password is wrong.
-    Proven(Option<(String, PasswordStamp)>),
 }
 
 impl Ask {
@@ -97,9 +86,7 @@ mod tests {
     #[test]
     fn the_longest_startup_packet_fits_and_no_other_type_passes_for_an_ask() {
         let startup = vec![u8::MAX; 10_004];
-        let message =
-            Ask::Begin { startup: startup.clone(), wants_pass: true, role_password: None }
-                .to_message();
+        let message = Ask::Begin { startup: startup.clone(), wants_pass: true }.to_message();
         assert!(message.body.len() <= BYTES_MAX);
         let decoded = Ask::from_message(&message);
         assert!(matches!(decoded, Ok(Ask::Begin { startup: same, .. }) if same == startup));

@@ -3,10 +3,11 @@
 //! Under TLS a client can include the hash of the certificate that it sees in its proof. Whoever
 //! relays the login has another certificate, and so can neither pass nor answer it.
 
+use std::num::NonZeroU32;
+
+use aws_lc_rs::{constant_time, digest, hmac, pbkdf2};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
-use serde::{Deserialize, Serialize};
 use silt_base::{Error, Result};
-use silt_wire::security::{Salting, Verifier};
 
 const UNBOUND: &str = "SCRAM-SHA-256";
 const BOUND: &str = "SCRAM-SHA-256-PLUS";
@@ -14,6 +15,23 @@ const BOUND: &str = "SCRAM-SHA-256-PLUS";
 const CANNOT_BIND: &str = "n,,";
 const SAW_NO_OFFER: &str = "y,,";
 const BINDS: &str = "p=tls-server-end-point,,";
+/// Passwords are random, so fewer would do, but some drivers refuse fewer.
+const ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+
+pub type Salt = [u8; 16];
+
+/// A password after the slow part of SCRAM, which takes about a millisecond.
+#[derive(Clone)]
+pub struct SaltedPassword([u8; 32]);
+
+impl SaltedPassword {
+    pub fn derive(password: &str, salt: &Salt) -> Self {
+        let mut salted = [0; 32];
+        let algorithm = pbkdf2::PBKDF2_HMAC_SHA256;
+        pbkdf2::derive(algorithm, ITERATIONS, salt, password.as_bytes(), &mut salted);
+        Self(salted)
+    }
+}
 
 /// What to offer, best first. `binding` is the hash of the connection's certificate, if it has one.
 pub fn mechanisms(binding: Option<&[u8]>) -> &'static [&'static str] {
@@ -34,7 +52,7 @@ impl Exchange {
         mechanism: &str,
         client_first: &str,
         binding: Option<&[u8]>,
-        salting: &Salting,
+        salt: &Salt,
         server_nonce: &str,
     ) -> Result<Self> {
         let (header_end, _) = client_first.match_indices(',').nth(1).ok_or_else(malformed)?;
@@ -53,7 +71,7 @@ impl Exchange {
         let binding_field = format!("c={},", BASE64.encode([header.as_bytes(), bound].concat()));
         let client_nonce = bare.split(',').nth(1).and_then(|field| field.strip_prefix("r="));
         let nonce = format!("{}{server_nonce}", client_nonce.ok_or_else(malformed)?);
-        let challenge = format!("r={nonce},{}", salting.fields());
+        let challenge = format!("r={nonce},s={},i={ITERATIONS}", BASE64.encode(salt));
         Ok(Self { binding_field, client_first: bare.to_owned(), nonce, challenge })
     }
 
@@ -71,38 +89,33 @@ impl Exchange {
         })
     }
 
-    /// What `client_final` offers as proof. If that is not for this exchange, no password passes.
-    pub fn finish(&self, client_final: &str) -> Proof {
-        let parse = || {
-            let (unproven, proof) = client_final.rsplit_once(",p=")?;
-            let mut fields = unproven.strip_prefix(&self.binding_field)?.split(',');
-            if fields.next()?.strip_prefix("r=")? != self.nonce {
-                return None;
-            }
-            let transcript = format!("{},{},{unproven}", self.client_first, self.challenge);
-            Some(Proof { transcript, bytes: BASE64.decode(proof).ok()? })
-        };
-        parse().unwrap_or_default()
-    }
-}
-
-/// A client's claim to know a password, which is good for one exchange.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Proof {
-    transcript: String,
-    bytes: Vec<u8>,
-}
-
-impl Proof {
     /// The server's own proof, or `None` if the client does not know the password.
-    pub fn check(&self, password: &Verifier) -> Option<String> {
-        let signature = password.check(self.transcript.as_bytes(), &self.bytes)?;
-        Some(format!("v={}", BASE64.encode(signature)))
+    pub fn finish(&self, client_final: &str, password: &SaltedPassword) -> Option<String> {
+        let (unproven, proof) = client_final.rsplit_once(",p=")?;
+        let mut fields = unproven.strip_prefix(&self.binding_field)?.split(',');
+        if fields.next()?.strip_prefix("r=")? != self.nonce {
+            return None;
+        }
+        let transcript = format!("{},{},{unproven}", self.client_first, self.challenge);
+
+        let client_key = sign(&password.0, b"Client Key");
+        let stored_key = digest::digest(&digest::SHA256, client_key.as_ref());
+        let signature = sign(stored_key.as_ref(), transcript.as_bytes());
+        let expected: Vec<u8> =
+            client_key.as_ref().iter().zip(signature.as_ref()).map(|(a, b)| a ^ b).collect();
+        constant_time::verify_slices_are_equal(&expected, &BASE64.decode(proof).ok()?).ok()?;
+
+        let server_key = sign(&password.0, b"Server Key");
+        Some(format!("v={}", BASE64.encode(sign(server_key.as_ref(), transcript.as_bytes()))))
     }
 }
 
 pub fn new_nonce() -> String {
     BASE64.encode(rand::random::<[u8; 18]>())
+}
+
+fn sign(key: &[u8], message: &[u8]) -> hmac::Tag {
+    hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), message)
 }
 
 fn malformed() -> Error {
@@ -115,26 +128,25 @@ mod tests {
 
     #[test]
     fn follows_the_example_of_rfc_7677() {
-        let salt =
-            Salting::new(BASE64.decode("W22ZaJ0SNY7soEsUEjb6gQ==").unwrap().try_into().unwrap());
+        let salt: Salt = BASE64.decode("W22ZaJ0SNY7soEsUEjb6gQ==").unwrap().try_into().unwrap();
         let first = "n,,n=user,r=rOprNGfwEbeRWgbNEkqO";
         let exchange =
             Exchange::begin(UNBOUND, first, None, &salt, "%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0").unwrap();
         let last = "c=biws,r=rOprNGfwEbeRWgbNEkqO%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0,\
                     p=dHzbZapWIk4jUhN+Ute9ytag9zjfMHgsqmmiz7AndVQ=";
-        let password = salt.verifier_of("pencil");
+        let password = SaltedPassword::derive("pencil", &salt);
         assert_eq!(
-            exchange.finish(last).check(&password).as_deref(),
+            exchange.finish(last, &password).as_deref(),
             Some("v=6rriTRBi23WpRR/wtup+mMhUZUn/dB5nLTJRsjl95G4=")
         );
-        assert_eq!(exchange.finish(last).check(&salt.verifier_of("pen")), None);
+        assert_eq!(exchange.finish(last, &SaltedPassword::derive("pen", &salt)), None);
 
         let replayed = Exchange::begin(UNBOUND, first, None, &salt, "another nonce").unwrap();
-        assert_eq!(replayed.finish(last).check(&password), None);
+        assert_eq!(replayed.finish(last, &password), None);
     }
 
     fn begin(mechanism: &str, header: &str, binding: Option<&[u8]>) -> Result<Exchange> {
-        Exchange::begin(mechanism, &format!("{header}n=,r=a"), binding, &Salting::new([0; 16]), "b")
+        Exchange::begin(mechanism, &format!("{header}n=,r=a"), binding, &[0; 16], "b")
     }
 
     #[test]

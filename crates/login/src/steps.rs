@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use silt_base::{Error, Result};
-use silt_wire::security::{Identity, Salting};
+use silt_wire::security::Identity;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -14,7 +14,7 @@ use crate::tls::{Client, ClientStream, Negotiation, begins_with_handshake};
 
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Well within the `connect_timeout` of a URL.
-pub const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(500);
+const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What a server that has a certificate demands of its clients.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,12 +62,12 @@ pub async fn secure(
     Ok((client, opening))
 }
 
-/// Runs SCRAM up to the client's proof.
+/// Runs SCRAM up to the client's proof, which [`scram::Exchange::finish`] then checks.
 pub async fn challenge(
-    salting: &Salting,
+    salt: &scram::Salt,
     binding: Option<&[u8]>,
     client: &mut ClientStream,
-) -> Result<scram::Proof> {
+) -> Result<(scram::Exchange, String)> {
     let offer = format!("{}\0\0", scram::mechanisms(binding).join("\0"));
     let choice = ask(client, Message::sasl(SaslStep::Offer, &offer)).await?;
     // The mechanism's name ends in a zero, and a length precedes the client's first message.
@@ -77,11 +77,11 @@ pub async fn challenge(
         str::from_utf8(mechanism).ok().zip(str::from_utf8(first).ok())
     };
     let (mechanism, first) = parse().ok_or_else(malformed)?;
-    let exchange = scram::Exchange::begin(mechanism, first, binding, salting, &scram::new_nonce())?;
+    let exchange = scram::Exchange::begin(mechanism, first, binding, salt, &scram::new_nonce())?;
     let proof = ask(client, Message::sasl(SaslStep::Challenge, exchange.challenge())).await?;
     let proof = String::from_utf8_lossy(&proof.body).into_owned();
     exchange.check_binding(&proof)?;
-    Ok(exchange.finish(&proof))
+    Ok((exchange, proof))
 }
 
 async fn ask(client: &mut ClientStream, question: Message) -> Result<Message> {

@@ -14,7 +14,6 @@
 //! | `session` | a client's socket, which comes from the host instead of a listener, and when a reply may leave |
 //! | `limits` | fails a statement whose WAL the host would refuse |
 //! | `init_forks` | a transaction's new init forks, whose pages must all be in the WAL |
-//! | `slots` | the records that keep replication slots, and the slots that are refused |
 //! | `extensions` | which extensions the operator trusts |
 //! | `postgres` | the few symbols of Postgres's that the library uses |
 //! | `readiness` | tells the host when Postgres accepts connections |
@@ -52,5 +51,4 @@ mod scratch;
 mod session;
 #[allow(unsafe_code)]
 mod shared_buffers;
-mod slots;
 mod wal;

@@ -12,9 +12,6 @@ pub const NOTIFICATIONS: &str = "pg_notify";
 /// renames it. It PANICs if it cannot, and a later start gets the file from storage.
 pub const ORIGINS_FILES: [&str; 2] =
     ["pg_logical/replorigin_checkpoint.tmp", "pg_logical/replorigin_checkpoint"];
-pub const SLOTS_DIRECTORY: &str = "pg_replslot";
-/// Begins the name of a file to which decoding spills a large transaction.
-const SPILL_PREFIX: &str = "xid-";
 pub const TABLESPACES: &str = "pg_tblspc";
 pub const INIT_FORK_SUFFIX: &str = "_init";
 /// `DEFAULTTABLESPACE_OID`.
@@ -44,8 +41,6 @@ pub enum Directory {
     /// An SLRU of which storage has nothing.
     LocalSlru,
     Temporary,
-    /// A replication slot's.
-    Slot,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,7 +94,6 @@ impl Directory {
         let mut names = path.split('/');
         match names.next()? {
             "global" => return names.next().is_none().then_some(Self::Database),
-            SLOTS_DIRECTORY => return (names.count() == 1).then_some(Self::Slot),
             "base" => {}
             TABLESPACES => _ = (decimal(names.next()?)?, names.next()?.strip_prefix("PG_")?),
             _ => return None,
@@ -122,7 +116,6 @@ impl<'a> PagedPath<'a> {
             Directory::Temporary if matches!(name, "" | "." | "..") => return None,
             Directory::Temporary if name.ends_with(FILESET_SUFFIX) => return None,
             Directory::Temporary => (Kind::Temporary, None),
-            Directory::Slot => name.starts_with(SPILL_PREFIX).then_some((Kind::Temporary, None))?,
             Directory::Slru => (Kind::Auxiliary, Some(u32::from_str_radix(name, 16).ok()?)),
             Directory::LocalSlru => {
                 u32::from_str_radix(name, 16).ok().map(|_| (Kind::Auxiliary, None))?
@@ -218,8 +211,6 @@ mod tests {
             ("base/pgsql_tmp/pgsql_tmp12.0", Some((Temporary, None))),
             ("base/pgsql_tmp/pgsql_tmp12.0.fileset/i1of2.p0.0", Some((Temporary, None))),
             ("base/pgsql_tmp/pgsql_tmp12.0.fileset", None),
-            ("pg_replslot/feed/xid-7-lsn-0-1000000.spill", Some((Temporary, None))),
-            ("pg_replslot/feed/state", None),
             ("base/5", None),
             ("base/5/pg_internal.init.12", None),
             ("global/pg_control", None),

@@ -18,7 +18,6 @@ use bytes::{Buf, BytesMut};
 use silt_base::{Error, Result};
 use silt_login::messages::Message;
 use silt_login::tls::Client;
-use silt_preload_protocol::sql::PlainBegin;
 use silt_wire::transport::lanes;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, copy, sink};
 use tokio::net::TcpStream;
@@ -52,7 +51,6 @@ pub async fn run(
     lanes::adopt_socket(client.socket())?;
     lanes::adopt_socket(socket_of(&mut stream))?;
     let server_socket = socket_of(&mut stream).as_fd().try_clone_to_owned()?;
-    let answers_begin = admission.as_ref().is_ok_and(|it| it.may_answer_begin);
     let rounds = admission.ok().filter(|_| upstream.has_rounds() && !skips_rounds);
     let rounds = rounds.map(|it| Rounds::new(it, upstream, counters));
     let mut relay = Relay {
@@ -63,7 +61,6 @@ pub async fn run(
         replies: Replies::beginning_with(&greeting.bytes),
         rounds,
         skips_rounds,
-        answers_begin,
     };
     relay.carry(server_socket).await?;
     drop(relay);
@@ -93,8 +90,6 @@ struct Relay<C, S> {
     /// `None` if the backend sends no `Hold`.
     rounds: Option<Rounds>,
     skips_rounds: bool,
-    /// See `journal/the-forwarder-answers-begin.md`.
-    answers_begin: bool,
 }
 
 enum Event {
@@ -150,13 +145,6 @@ impl<C: AsyncRead + AsyncWrite + Unpin, S: AsyncRead + AsyncWrite + Unpin> Relay
                 if let Some(rounds) = &mut self.rounds {
                     rounds.note_request(&self.unsent, is_alone);
                 }
-                if let Some(begin) = PlainBegin::at_start_of(&self.unsent)
-                    && begin.bytes == self.unsent.len()
-                    && is_alone
-                    && self.answers_begin
-                {
-                    self.replies.answer(begin);
-                }
             }
             Event::ReadFromClient(_) => {}
             Event::ReadFromServer(0) => self.server.stop_sending(),
@@ -175,10 +163,6 @@ impl<C: AsyncRead + AsyncWrite + Unpin, S: AsyncRead + AsyncWrite + Unpin> Relay
             Some(rounds) => rounds.note_hold(hold),
             None => unexpected += 1,
         })?;
-        if self.replies.has_ended() {
-            self.server.stop_sending();
-            self.server.is_talking = false;
-        }
         if self.skips_rounds {
             self.replies.release(unexpected);
         } else if unexpected > 0 {

@@ -4,21 +4,15 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, BytesMut};
 use silt_base::Result;
-use silt_login::messages::{Message, malformed, tag};
+use silt_login::messages::{malformed, tag};
 use silt_preload_protocol::Hold;
-use silt_preload_protocol::sql::PlainBegin;
 
-use super::STOPPED;
 use super::framing::{HEADER_BYTES, header};
 
 /// With this much waiting, the backend is not read from.
 const BYTES_MAX: usize = 256 << 10;
-/// For the messages that are scanned only once they are whole. A later release may append fields to a `Hold`.
-const WHOLE_BYTES_MAX: usize = 256;
-const COMMAND_COMPLETE: u8 = b'C';
-/// The bodies of `ReadyForQuery` outside a transaction block, and inside one that has not failed.
-const IDLE: &[u8] = b"I";
-const IN_TRANSACTION: &[u8] = b"T";
+/// A later release may append fields to a `Hold`.
+const HOLD_BYTES_MAX: usize = 256;
 
 /// Invariants: `scanned <= buffer.len()`, and `stops` are in the order of the stream, within that.
 #[derive(Default)]
@@ -26,7 +20,7 @@ pub struct Replies {
     buffer: BytesMut,
     /// How many bytes of the stream came before the buffer.
     passed: u64,
-    /// The bytes behind these are the start of a header, or of a message that is scanned whole.
+    /// The bytes behind these are the start of a header or of a `Hold`.
     scanned: usize,
     /// What the last message whose header was scanned still lacks.
     body_left: usize,
@@ -35,19 +29,6 @@ pub struct Replies {
     stops: VecDeque<Stop>,
     /// How many of those, from the first on, the client may pass.
     released: usize,
-    transaction: Transaction,
-}
-
-/// As of the last `ReadyForQuery` that the client gets.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Transaction {
-    Idle,
-    #[default]
-    Other,
-    /// The client has its answer to a `BEGIN`, so the backend's is removed.
-    Answered,
-    /// That `BEGIN` has failed, and the buffer ends with the session's last message.
-    NotBegun,
 }
 
 /// A `Hold` in the buffer.
@@ -83,72 +64,20 @@ impl Replies {
             let rest = &self.buffer[self.scanned..];
             let Some(first) = rest.first_chunk() else { return Ok(()) };
             let (kind, body_bytes) = header(*first).ok_or_else(malformed)?;
-            let is_repeat = self.transaction == Transaction::Answered
-                && [COMMAND_COMPLETE, tag::READY].contains(&kind);
-            if is_repeat || [Hold::TAG, tag::READY].contains(&kind) {
+            if kind == Hold::TAG {
                 let length = HEADER_BYTES + body_bytes;
-                if length > WHOLE_BYTES_MAX {
+                if length > HOLD_BYTES_MAX {
                     return Err(malformed());
                 }
                 let Some(body) = rest.get(HEADER_BYTES..length) else { return Ok(()) };
-                if kind == Hold::TAG {
-                    let hold = Hold::decode(body).ok_or_else(malformed)?;
-                    let at = self.passed + self.scanned as u64;
-                    self.stops.push_back(Stop { hold, answered: self.answered, at, length });
-                    on_hold(hold);
-                } else if kind == tag::READY {
-                    self.answered += 1;
-                    self.transaction = match body {
-                        _ if is_repeat && body != IN_TRANSACTION => Transaction::NotBegun,
-                        IDLE => Transaction::Idle,
-                        _ => Transaction::Other,
-                    };
-                }
-                if is_repeat {
-                    self.remove_repeat(length);
-                    continue;
-                }
+                let hold = Hold::decode(body).ok_or_else(malformed)?;
+                let at = self.passed + self.scanned as u64;
+                self.stops.push_back(Stop { hold, answered: self.answered, at, length });
+                on_hold(hold);
             }
+            self.answered += u64::from(kind == tag::READY);
             (self.scanned, self.body_left) = (self.scanned + HEADER_BYTES, body_bytes);
         }
-    }
-
-    /// Answers in the backend's place, if that is outside a transaction block and between messages.
-    /// Every earlier request must have its reply.
-    pub fn answer(&mut self, begin: PlainBegin) {
-        let is_between_messages = self.body_left == 0 && self.scanned == self.buffer.len();
-        if self.transaction == Transaction::Idle && is_between_messages {
-            let name = format!("{}\0", begin.tag);
-            self.append(&Message { tag: COMMAND_COMPLETE, body: name.into() }.encode());
-            self.append(&Message { tag: tag::READY, body: IN_TRANSACTION.into() }.encode());
-            self.transaction = Transaction::Answered;
-        }
-    }
-
-    /// Whether a `BEGIN` that was answered has failed. Nothing may be appended then.
-    pub fn has_ended(&self) -> bool {
-        self.transaction == Transaction::NotBegun
-    }
-
-    /// Takes out the next `length` bytes, which repeat or refute the answer to a `BEGIN`.
-    fn remove_repeat(&mut self, length: usize) {
-        let behind = self.buffer.split_off(self.scanned);
-        if self.has_ended() {
-            let why = "BEGIN has failed, so no later statement of this session has run";
-            self.append(&Message::fatal(STOPPED, why).encode());
-        } else {
-            self.buffer.extend_from_slice(&behind[length..]);
-        }
-    }
-
-    /// Adds a message of the forwarder's own. All before it must have been scanned.
-    fn append(&mut self, message: &[u8]) {
-        self.buffer.extend_from_slice(message);
-        (self.scanned, self.body_left) = (self.buffer.len(), 0);
-    }
-
-    pub fn answered(&self) -> u64 {
-        self.answered
     }
 
     /// The first `Hold` that is not released.
@@ -184,8 +113,9 @@ impl Replies {
     pub fn replace_held(&mut self, last_words: &[u8]) {
         let Some(stop) = self.first_held() else { return };
         self.buffer.truncate((stop.at - self.passed) as usize);
+        self.buffer.extend_from_slice(last_words);
         self.stops.truncate(self.released);
-        self.append(last_words);
+        (self.scanned, self.body_left) = (self.buffer.len(), 0);
     }
 }
 
@@ -232,32 +162,6 @@ mod tests {
                 assert_eq!(&take_free(&mut replies, step), expected);
             }
             assert!(replies.buffer.is_empty() && replies.first_held().is_none());
-        }
-    }
-
-    #[test]
-    fn a_begin_is_answered_once_however_reads_are_cut() {
-        let begin = PlainBegin { bytes: 0, tag: "BEGIN" };
-        let answer = [message(b'C', b"BEGIN\0"), message(b'Z', b"T")].concat();
-        let (notice, next) = (message(b'N', b"C"), [message(b'C', b"SET\0"), message(b'Z', b"T")]);
-        let stream = [hold(1), notice.clone(), answer.clone(), hold(2), next.concat()].concat();
-        for step in 1..=stream.len() {
-            let mut replies = Replies::beginning_with(&message(b'Z', b"I"));
-            replies.scan(drop).unwrap();
-            take_free(&mut replies, step);
-            replies.answer(begin);
-            assert_eq!(take_free(&mut replies, step), answer);
-            for read in stream.chunks(step) {
-                replies.room().unwrap().extend_from_slice(read);
-                replies.scan(drop).unwrap();
-            }
-            replies.answer(begin);
-            for expected in [notice.clone(), next.concat()] {
-                assert!(replies.free().is_empty());
-                replies.release(1);
-                assert_eq!(take_free(&mut replies, step), expected);
-            }
-            assert!(replies.buffer.is_empty() && replies.answered() == 3);
         }
     }
 

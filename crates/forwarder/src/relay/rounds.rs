@@ -70,7 +70,7 @@ struct Fallback {
 
 impl Rounds {
     pub fn new(
-        Admission { name, pass, .. }: Admission,
+        Admission { name, pass }: Admission,
         upstream: Arc<Upstream>,
         counters: Arc<Counters>,
     ) -> Self {
@@ -233,7 +233,7 @@ impl Rounds {
 pub async fn check_term_ports(upstream: &Arc<Upstream>) -> Result<()> {
     /// A first round has little patience, since it knows nothing of the distance.
     const PATIENCE: Duration = Duration::from_secs(2);
-    let session = upstream.begin(upstream.plain_startup(), true, None).await;
+    let session = upstream.begin(upstream.plain_startup(), true).await;
     let pass = session.map_err(Error::unavailable)?.pass().map_err(Error::unavailable)?.clone();
     let (addresses, deadline) = (addresses(&pass), Instant::now() + PATIENCE);
     let mut ports = TermPorts::open(pass, Pace::Client)?;

@@ -1,6 +1,5 @@
 //! The forwarder among nodes that the tests play, so that they decide which answer comes when.
 
-mod begins;
 mod stage;
 
 use std::time::Duration;

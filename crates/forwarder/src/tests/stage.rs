@@ -9,13 +9,13 @@ use silt_base::{ComputeId, Generation, Incarnation, Lsn, Member, Membership};
 use silt_base::{TenantId, Term, TimelineId};
 use silt_login::forwarding::{Answer, Ask};
 use silt_login::messages::{Message, Opening, SaslStep, Startup, send, tag};
+use silt_login::scram::SaltedPassword;
 use silt_login::steps::challenge;
 use silt_login::tls::ClientStream;
 use silt_preload_protocol::Hold;
 use silt_wire::Role;
 use silt_wire::protocol::compute::{Admission, SessionName};
 use silt_wire::security::ClusterSecrets;
-use silt_wire::security::Salting;
 use silt_wire::term_port::{
     Agreement, DATAGRAM_BYTES_MAX, Grants, Holder, Pass, PortKey, Question, Scope, Subject,
 };
@@ -65,8 +65,6 @@ pub struct Stage {
     pub acceptors: Vec<Acceptor>,
     /// Whether the host has one to give as a session begins.
     pub has_passes: bool,
-    /// Whether the host lets a forwarder answer `BEGIN`.
-    pub may_answer_begin: bool,
     heard: UnboundedReceiver<Heard>,
     /// Takes a connection back that may bring another ask.
     idle: UnboundedSender<Heard>,
@@ -147,18 +145,7 @@ impl Stage {
         }));
         let forwarder = Forwarder::start(&url, options).await.unwrap();
         let subject = Subject { term: Term(1), membership };
-        let (has_passes, may_answer_begin) = (true, false);
-        Self {
-            forwarder,
-            acceptors,
-            has_passes,
-            may_answer_begin,
-            heard,
-            idle,
-            grants,
-            subject,
-            _gateway,
-        }
+        Self { forwarder, acceptors, has_passes: true, heard, idle, grants, subject, _gateway }
     }
 
     fn pass(&self) -> Pass {
@@ -193,10 +180,9 @@ impl Stage {
         let mut heard = std::mem::replace(&mut self.heard, unbounded_channel().1);
         let admit = async {
             let (mut backend, packet, has_pass) = match heard.recv().await.unwrap() {
-                Heard::Ask(Ask::Begin { startup, wants_pass, .. }, mut backend) => {
+                Heard::Ask(Ask::Begin { startup, wants_pass }, mut backend) => {
                     let pass = (wants_pass && self.has_passes).then(|| self.pass());
-                    let (name, may_answer_begin) = (session_name(), self.may_answer_begin);
-                    let begun = Answer::Begun(Some(Admission { name, pass, may_answer_begin }));
+                    let begun = Answer::Begun(Some(Admission { name: session_name(), pass }));
                     send(&mut backend, &begun.to_message().encode()).await.unwrap();
                     (backend, startup, wants_pass)
                 }
@@ -248,10 +234,10 @@ async fn serve(
     if gateway == Gateway::Older {
         send(&mut stream, &startup.negotiate()?.encode()).await.ok()?;
     }
-    let proof = challenge(&Salting::new([0; 16]), None, &mut stream).await.ok()?;
+    let (exchange, proof) = challenge(&[0; 16], None, &mut stream).await.ok()?;
     let outcome = match gateway {
         Gateway::Impostor => format!("v={}=", "A".repeat(43)),
-        _ => proof.check(&Salting::new([0; 16]).verifier_of(PASSWORD))?,
+        _ => exchange.finish(&proof, &SaltedPassword::derive(PASSWORD, &[0; 16]))?,
     };
     send(&mut stream, &Message::sasl(SaslStep::Outcome, &outcome).encode()).await.ok()?;
     if gateway == Gateway::Older {

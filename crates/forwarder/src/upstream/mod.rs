@@ -2,7 +2,6 @@
 
 mod gateways;
 mod login;
-mod role_passwords;
 mod tls;
 mod turn;
 
@@ -20,7 +19,6 @@ use silt_login::messages::{Message, Startup, encode_cancel, malformed, send};
 use silt_wire::ComputeMode;
 use silt_wire::protocol::compute::{Admission, CancelKey};
 use silt_wire::protocol::control::Login;
-use silt_wire::security::PasswordStamp;
 use silt_wire::term_port::Pass;
 use tokio::io::AsyncReadExt;
 use tokio::runtime::Handle;
@@ -151,11 +149,6 @@ impl Upstream {
         &self.credentials.login.role
     }
 
-    /// The role in a client's user name, which may also be in the form that gateways take.
-    pub fn role_in<'a>(&self, user: &'a str) -> &'a str {
-        self.credentials.role_in(user)
-    }
-
     /// A read-only compute shows one moment, which cannot become stale.
     pub fn has_rounds(&self) -> bool {
         self.credentials.login.mode == ComputeMode::Writer
@@ -179,13 +172,10 @@ impl Upstream {
 
     /// Tries one gateway after another. That repeats none of the client's requests, since it can
     /// make none before its greeting.
-    pub async fn begin(
-        &self,
-        startup: Startup,
-        wants_pass: bool,
-        role_password: Option<PasswordStamp>,
-    ) -> Result<Session, Refusal> {
-        let ask = Ask::Begin { startup: startup.encode(), wants_pass, role_password };
+    pub async fn begin(&self, mut startup: Startup, wants_pass: bool) -> Result<Session, Refusal> {
+        let role = self.credentials.role_in(startup.get("user")?).to_owned();
+        startup.set("user", role);
+        let ask = Ask::Begin { startup: startup.encode(), wants_pass };
         let (ask, startup, turn) = (&ask, &startup, &Turn::default());
         let attempt = |gateway, spare: Option<Connection>| async move {
             let mut connection = match spare {
@@ -210,7 +200,7 @@ impl Upstream {
         self.gateways.race_in_turns(turn, self.take_spare().await, attempt).await
     }
 
-    /// Asks a gateway anything but [`Ask::Begin`]. It fails if there is no verdict.
+    /// Has a gateway pass an [`Ask::Confirm`] to its compute's host. It fails if there is no verdict.
     pub async fn confirm(&self, ask: &Ask) -> Result<Answer, Refusal> {
         let attempt = |gateway, spare: Option<Connection>| async move {
             let mut connection = match spare {

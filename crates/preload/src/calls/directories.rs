@@ -25,7 +25,7 @@ interpose! { compute;
     fn [mkdir](path: *const c_char, mode: libc::mode_t) -> c_int {
         let path = relative(compute, path)?;
         databases::before_making(path);
-        (!compute.is_redoing()).then(|| compute.limits.admit_directory(path))?.err().map(Err)
+        compute.limits.admit_directory(path).err().map(Err)
     }
 
     fn [opendir](path: *const c_char) -> *mut DIR {

@@ -17,12 +17,9 @@ use rustix::io::{Errno, Result};
 
 use crate::extensions::{TRUSTING_LINE, is_trusted};
 use crate::postgres::extensions::{self, CALL_STARTS, Callee, Hooks};
-use crate::postgres::{connection, publications, stamps, statements};
+use crate::postgres::{connection, statements};
 use crate::query_texts;
 use crate::session::Commit;
-
-/// Of `ProcessUtilityContext`, in `utility.h`.
-const TOP_LEVEL: c_int = 0;
 
 static NEXT_HOOKS: OnceLock<Hooks> = OnceLock::new();
 /// Whether the last utility statement outside a script was `CREATE EXTENSION`.
@@ -67,10 +64,9 @@ unsafe extern "C" fn on_utility(
     outcome: *mut c_void,
 ) {
     let next = NEXT_HOOKS.wait().0;
-    let run_as = |statement| unsafe {
+    let run = || unsafe {
         next(statement, text, is_shared, context, parameters, environment, receiver, outcome);
     };
-    let run = || run_as(statement);
     if extensions::is_running_script() {
         return run();
     }
@@ -78,22 +74,9 @@ unsafe extern "C" fn on_utility(
     if statements::IRREVOCABLE.contains(&command) {
         unsafe { super::transactions::begin_commit(Commit::Irrevocable) };
     }
-    if command == c"ALTER SYSTEM" {
-        unsafe { refuse_alter_system() };
-    }
     if let Some(compute) = super::COMPUTE.get() {
-        if command == c"LISTEN" {
-            compute.sessions.set_listening(true);
-        }
-        if compute.is_replica() && context == TOP_LEVEL {
-            super::replica::note_utility(unsafe {
-                statements::is_followed(statement, text.cast())
-            });
-        }
         super::pace::before_statement(compute);
         unsafe { super::unlogged::before_utility(compute, statement, command) };
-        stamps::before_utility(&compute.control.stamps, command);
-        unsafe { stamps::assign_id_for_new_file(command) };
     }
     unsafe { statements::replace_query_id(statement, |id| query_texts::utility_id(command, id)) };
     let is_creating = command == c"CREATE EXTENSION";
@@ -101,24 +84,16 @@ unsafe extern "C" fn on_utility(
     super::databases::begin_command(command);
     if is_creating {
         unsafe { extensions::with_hints(run) }
-    } else if command == c"CREATE PUBLICATION" {
-        unsafe { publications::create(statement, run_as) }
     } else {
         run()
     }
     super::databases::end_command();
-    // Unlike `UNLISTEN`, it cannot be rolled back, and leaves no channel.
-    if command == c"DISCARD ALL" {
-        super::COMPUTE.get().inspect(|compute| compute.sessions.set_listening(false));
+    // The file that it has written is in no WAL.
+    if command == c"ALTER SYSTEM" {
+        let message = c"ALTER SYSTEM lasts only until this compute stops: use ALTER DATABASE or \
+            ALTER ROLE for a lasting setting";
+        unsafe { crate::postgres::warn(message) };
     }
-}
-
-/// The file that it writes is gone at the compute's next stop.
-unsafe fn refuse_alter_system() {
-    let message =
-        c"ALTER SYSTEM would not outlast this compute: use ALTER DATABASE or ALTER ROLE, \
-        or have an operator run `silt tenant update --setting`";
-    unsafe { crate::postgres::secrets::deny(message) };
 }
 
 unsafe extern "C" fn on_function(id: u32) -> bool {

@@ -44,7 +44,6 @@ unsafe extern "C" fn on_login(port: *const Port, status: c_int) {
     }
     if COMPUTE.get().is_some_and(|compute| compute.sessions.is_hidden()) {
         unsafe { host_sessions::hide() };
-        host_sessions::offer_statements();
     }
     let role = unsafe { logins::user_name(port) };
     // Nobody else could change the date of an operator's role back.

@@ -101,11 +101,6 @@ impl OpenFile {
         }
     }
 
-    /// Takes such a hint for one page, and tells the host nothing.
-    pub fn note_if_evicted(&mut self, files: &Files<impl Host>, offset: u64) {
-        self.read_ahead.note_if_evicted(files, self.id, (offset / PAGE) as u32);
-    }
-
     /// Only temporary files are written in parts of pages, each by one process.
     fn change_page(
         &mut self,

@@ -19,9 +19,8 @@ pub fn is_standby() -> bool {
     unsafe { call!(c"RecoveryInProgress"() -> bool) }
 }
 
-/// Has a compute at a fixed LSN begin its transactions as repeatable read where the tenant's default is
+/// Has a read-only compute begin its transactions as repeatable read where the tenant's default is
 /// serializable, which a standby refuses. Nothing changes there, so both levels give the same answers.
-/// That does not hold beside a writer, so a replica leaves the refusal in place.
 pub fn lower_serializable_default() {
     const REPEATABLE_READ: c_int = 2;
     const SERIALIZABLE: c_int = 3;

@@ -68,29 +68,6 @@ pub unsafe fn command_tag(statement: *mut c_void) -> &'static CStr {
     }
 }
 
-/// Where each version has `utilityStmt` in `PlannedStmt`.
-pub(super) fn utility_field(statement: *mut c_void) -> *mut c_void {
-    statement.wrapping_byte_add(match major() {
-        15 => 112,
-        16 | 17 => 120,
-        18 => 144,
-        other => unreachable!("no host starts Postgres {other}"),
-    })
-}
-
-/// Whether `text` has more than blanks and semicolons after the statement.
-///
-/// # Safety
-/// These are what Postgres has given the utility hook for a client's own statement.
-pub unsafe fn is_followed(statement: *mut c_void, text: *const c_char) -> bool {
-    // SAFETY: `stmt_location` and `stmt_len` follow that field. A length of zero means all the rest.
-    let ([start, length], text) = unsafe {
-        (utility_field(statement).byte_add(8).cast::<[c_int; 2]>().read(), CStr::from_ptr(text))
-    };
-    let rest = text.to_bytes().get((start + length) as usize..).unwrap_or_default();
-    length > 0 && rest.iter().any(|it| !it.is_ascii_whitespace() && *it != b';')
-}
-
 /// Replaces the statement's `queryId`, under which `pg_stat_statements` records it unless it is zero.
 ///
 /// # Safety

@@ -52,13 +52,6 @@ macro_rules! shared_number {
 shared_number!(U32, u32);
 shared_number!(U64, u64);
 
-impl U64 {
-    /// Needs no lock.
-    pub fn raise(&self, value: u64) {
-        self.0.fetch_max(value, Release);
-    }
-}
-
 // SAFETY: it is one atomic.
 unsafe impl Shared for Lock {}
 // SAFETY: its elements are.

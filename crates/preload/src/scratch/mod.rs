@@ -129,9 +129,9 @@ impl Scratch {
         self.state.flushed_lsn.get()
     }
 
-    /// What a writer has flushed, a replica has replayed.
+    /// Only the holder of Postgres's `WALWriteLock` calls this.
     pub fn note_flushed(&self, lsn: u64) {
-        self.state.flushed_lsn.raise(lsn);
+        self.state.flushed_lsn.set(lsn);
     }
 
     /// Zero once the file has been removed. Takes no lock, since Postgres asks for every query.

@@ -12,7 +12,7 @@ const CLOSE_COMPLETE: u8 = b'3';
 const NO_DATA: u8 = b'n';
 const PARAMETER_DESCRIPTION: u8 = b't';
 const ROW_DESCRIPTION: u8 = b'T';
-pub const COMMAND_COMPLETE: u8 = b'C';
+const COMMAND_COMPLETE: u8 = b'C';
 const PARAMETER_STATUS: u8 = b'S';
 const READY_FOR_QUERY: u8 = b'Z';
 const WITHOUT_VALUES: [u8; 6] =
@@ -31,15 +31,6 @@ impl Requests {
     /// A startup packet is a message that lacks its type.
     pub fn before_startup_packet() -> Self {
         Self { header: vec![0], owed: 0 }
-    }
-
-    pub fn is_between_messages(&self) -> bool {
-        self.header.is_empty()
-    }
-
-    /// How many more bytes cannot pass the end of the current message, or else of the next.
-    pub fn bytes_within_message(&self) -> usize {
-        HEADER_BYTES - self.header.len() + self.owed
     }
 
     /// How many messages `bytes` complete that ask for a `ReadyForQuery`. `None` if they end the session.
