@@ -4,7 +4,6 @@
 
 mod client;
 mod driver;
-mod markdown;
 mod types;
 
 pub use client::{Client, ClientOptions, Confirmation, Download};

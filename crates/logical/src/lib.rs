@@ -15,7 +15,6 @@ mod generated;
 mod late_indexes;
 mod load;
 mod masking;
-mod passwords;
 mod plan;
 mod reader;
 mod rehearsal;
@@ -27,7 +26,6 @@ mod step;
 
 pub use connection::Server;
 pub use masking::{Masking, MaskingKey, Rules, draft};
-pub use passwords::RolePasswords;
 pub use plan::{Omission, Plan};
 pub use rehearsal::Target;
 pub use relay::dump_without_locks;

@@ -142,7 +142,7 @@ impl Target {
     }
 
     /// Nothing of the source's is ever made in that database, and only its owner could change that.
-    pub(crate) async fn change_roles(&self, script: &str) -> Result<()> {
+    async fn change_roles(&self, script: &str) -> Result<()> {
         let changed = self.admin.with("dbname", "postgres").connect(script).await;
         changed.map(drop).context("changing the roles as a superuser")
     }

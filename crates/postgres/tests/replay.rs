@@ -18,26 +18,6 @@ fn every_block_equals_its_after_image() {
     after_images::check(&[], run_workloads).assert_complete();
 }
 
-/// Records then have whole new rows, old rows or keys, and the transaction above a subtransaction.
-#[test]
-fn every_block_equals_its_after_image_with_logical_replication() {
-    let with_old_rows = |server: &Server| {
-        server.psql(
-            "select pg_create_logical_replication_slot('feed', 'pgoutput');
-            create table whole (id int primary key, note text);
-            alter table whole replica identity full;
-            insert into whole select n, repeat(md5(n::text), n) from generate_series(1, 300) n;
-            update whole set id = -id where id % 2 = 0;
-            update whole set note = 'short' where id % 3 = 0;
-            delete from whole where id % 5 = 0;
-            vacuum full pg_attribute;
-            select pg_drop_replication_slot('feed');",
-        );
-        run_workloads(server);
-    };
-    after_images::check(&["wal_level=logical"], with_old_rows).assert_complete();
-}
-
 #[test]
 fn pages_equal_those_of_stock_recovery() {
     let mut server = Server::start(&[]);

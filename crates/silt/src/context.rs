@@ -9,7 +9,6 @@ use silt_base::Result;
 use crate::local::LocalCluster;
 use crate::output::Output;
 
-#[derive(Clone)]
 pub struct Context {
     pub output: Output,
     /// Where the local cluster lives, whether or not there is one.

@@ -160,12 +160,6 @@ impl Client {
         self.call(Method::POST, &["tenants", tenant, "evict"], nothing).await.map(|Done {}| ())
     }
 
-    /// Returns once the tenant has that many shards.
-    pub async fn split_tenant(&self, tenant: &str, shards: u8) -> Result<Tenant> {
-        let request = |request| json(&SplitTenant { shards })(patiently(request));
-        self.call(Method::POST, &["tenants", tenant, "split"], request).await
-    }
-
     pub async fn scrub(&self, tenant: &str) -> Result<Scrub> {
         self.call(Method::POST, &["tenants", tenant, "scrub"], patiently).await
     }
@@ -231,17 +225,8 @@ impl Client {
     }
 
     pub async fn rotate_password(&self, tenant: &str, branch: &str) -> Result<Branch> {
-        self.rotate_password_as(tenant, branch, crate::RotatePassword::default()).await
-    }
-
-    pub async fn rotate_password_as(
-        &self,
-        tenant: &str,
-        branch: &str,
-        wanted: crate::RotatePassword,
-    ) -> Result<Branch> {
         let path = ["tenants", tenant, "branches", branch, "rotate-password"];
-        self.call(Method::POST, &path, |call| call.json(&wanted)).await
+        self.call(Method::POST, &path, nothing).await
     }
 
     pub async fn record_sanitized(
@@ -266,17 +251,6 @@ impl Client {
 
     pub async fn url(&self, tenant: &str, branch: &str, which: UrlQuery) -> Result<BranchUrl> {
         self.call(Method::GET, &["tenants", tenant, "branches", branch, "url"], query(&which)).await
-    }
-
-    /// The URL of the branch's replica.
-    pub async fn replica_url(
-        &self,
-        tenant: &str,
-        branch: &str,
-        which: ReplicaQuery,
-    ) -> Result<BranchUrl> {
-        let path = ["tenants", tenant, "branches", branch, "replica-url"];
-        self.call(Method::GET, &path, query(&which)).await
     }
 
     /// The last saved position.
@@ -374,18 +348,6 @@ impl Client {
     /// The end of the branch's Postgres log. It wakes nothing.
     pub async fn server_log(&self, tenant: &str, branch: &str) -> Result<ServerLog> {
         self.call(Method::GET, &["tenants", tenant, "branches", branch, "logs"], nothing).await
-    }
-
-    /// What was done to a fork since it was made.
-    pub async fn report(&self, tenant: &str, branch: &str) -> Result<crate::Report> {
-        self.call(Method::GET, &["tenants", tenant, "branches", branch, "report"], patiently).await
-    }
-
-    /// The same with an empty `schema_diff`, for which no compute is started.
-    pub async fn report_without_schema(&self, tenant: &str, branch: &str) -> Result<crate::Report> {
-        let wanted = crate::ReportQuery { skip_schema: true, markdown: false };
-        let path = ["tenants", tenant, "branches", branch, "report"];
-        self.call(Method::GET, &path, |call| patiently(call).query(&wanted)).await
     }
 
     pub async fn start_compute(

@@ -4,7 +4,6 @@ mod calls;
 mod controllers;
 mod early_forks;
 mod transfer;
-mod usage;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -10,8 +10,8 @@ use silt_base::{Error, ImageId, Key, KeyRange, Lsn, Result};
 
 use super::{Client, LONG_ATTEMPT_TIMEOUT, read_reply, send, unreachable};
 use crate::{
-    At, AtQuery, Done, EXPORTED_LSN, FinishImport, ImageFrame, ImportPart, ImportPasswords,
-    ImportTenant, PendingImport, Tenant,
+    At, AtQuery, Done, EXPORTED_LSN, FinishImport, ImageFrame, ImportPart, ImportTenant,
+    PendingImport, Tenant,
 };
 
 /// Longer than a controller waits for page servers.
@@ -63,11 +63,6 @@ impl Client {
     pub async fn finish_import(&self, id: ImageId, wanted: &FinishImport) -> Result<Tenant> {
         let fill = |request: RequestBuilder| request.json(wanted).timeout(LONG_ATTEMPT_TIMEOUT);
         self.call(Method::POST, &["imports", &id.to_string(), "finish"], fill).await
-    }
-
-    pub async fn import_passwords(&self, tenant: &str, wanted: &ImportPasswords) -> Result<()> {
-        let path = ["tenants", tenant, "imported-passwords"];
-        self.call(Method::POST, &path, |request| request.json(wanted)).await.map(|Done {}| ())
     }
 
     /// `body` gives the part's [`ImageFrame`]s from the start, for each controller that is

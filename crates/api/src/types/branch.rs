@@ -1,7 +1,7 @@
 //! Branches, their positions and their URLs.
 
 use serde::{Deserialize, Deserializer, Serialize};
-use silt_base::{ComputeSize, IdleTimeout, Lsn, TimelineId};
+use silt_base::{Lsn, TimelineId};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{At, Failure, Timestamp};
@@ -31,21 +31,8 @@ pub struct Branch {
     /// It cannot be deleted, reset or given a time to live.
     #[serde(default)]
     pub protected: bool,
-    /// `small`, `medium` or `large`.
-    #[serde(default)]
-    #[schema(value_type = String, example = "small")]
-    pub size: ComputeSize,
-    /// How long after its last statement it sleeps. Zero is never, and null the compute host's default.
-    #[schema(value_type = Option<u64>)]
-    pub idle_timeout_seconds: Option<IdleTimeout>,
-    /// Whether it may have logical replication slots.
-    #[serde(default)]
-    pub logical_replication: bool,
     /// What its maker called it, to recognise it later.
     pub label: Option<String>,
-    /// Only in lists: whether it has a compute that writes. Read-only computes do not count.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub awake: Option<bool>,
     /// Its Postgres URL, password included. Lists leave it out, and a forks-only token gets it only
     /// for the forks that such tokens made.
     pub url: Option<String>,
@@ -107,44 +94,23 @@ pub struct Confirmed {
 }
 
 /// Changes the settings that are given.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct UpdateBranch {
     /// Deletes the branch this long from now. Null keeps it for ever.
     #[serde(default, deserialize_with = "given", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub ttl_seconds: Option<Option<u64>>,
-    /// `small`, `medium` or `large`, for this branch and not for its forks. A change restarts its
-    /// compute. For operators only.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, example = "large")]
-    pub size: Option<ComputeSize>,
-    /// How long after its last statement it sleeps, which ends its idle sessions. Zero is never, and
-    /// null the compute host's default.
-    #[serde(default, deserialize_with = "given", skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<u64>)]
-    pub idle_timeout_seconds: Option<Option<IdleTimeout>>,
-    /// Whether it may have logical replication slots, which its forks may not. A change restarts its
-    /// compute, and `false` drops the slots.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub logical_replication: Option<bool>,
 }
 
 impl UpdateBranch {
     pub fn expire_after(ttl_seconds: Option<u64>) -> Self {
-        Self { ttl_seconds: Some(ttl_seconds), ..Self::default() }
-    }
-
-    /// Whether it changes anything but the time to live.
-    pub fn changes_options(&self) -> bool {
-        Self { ttl_seconds: None, ..self.clone() } != Self::default()
+        Self { ttl_seconds: Some(ttl_seconds) }
     }
 }
 
 /// Tells a field that is null from one that is left out.
-fn given<'a, D: Deserializer<'a>, T: Deserialize<'a>>(
-    field: D,
-) -> Result<Option<Option<T>>, D::Error> {
+fn given<'a, D: Deserializer<'a>>(field: D) -> Result<Option<Option<u64>>, D::Error> {
     Option::deserialize(field).map(Some)
 }
 
@@ -205,18 +171,6 @@ pub struct UrlQuery {
     pub admin: bool,
 }
 
-/// Which of the URLs of a branch's replica to return.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct ReplicaQuery {
-    /// A new session begins at once, even if the replica is behind or cannot reach the acceptors.
-    #[serde(default)]
-    pub accept_stale: bool,
-    /// Connects as a superuser. For operators only.
-    #[serde(default)]
-    pub admin: bool,
-}
-
 /// A Postgres URL that works as it is.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct BranchUrl {
@@ -250,13 +204,4 @@ pub struct SanitizedBranch {
     pub timeline: TimelineId,
     /// Whether it removed anything, which the branch's past then still has.
     pub has_changed: bool,
-}
-
-/// What a rotation spares.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct RotatePassword {
-    /// The passwords that roles have in Postgres go on working. Their sessions still end.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub keep_roles: bool,
 }

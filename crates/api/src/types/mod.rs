@@ -8,7 +8,6 @@ mod failure;
 mod list;
 mod name;
 mod node;
-mod report;
 mod rescue;
 mod server_log;
 mod storage;
@@ -17,7 +16,6 @@ mod time;
 mod token;
 mod transfer;
 mod upgrade;
-mod usage;
 
 pub use audit::*;
 pub use branch::*;
@@ -27,7 +25,6 @@ pub use failure::*;
 pub use list::*;
 pub use name::*;
 pub use node::*;
-pub use report::*;
 pub use rescue::*;
 pub use server_log::*;
 pub use storage::*;
@@ -36,7 +33,6 @@ pub use time::*;
 pub use token::*;
 pub use transfer::*;
 pub use upgrade::*;
-pub use usage::*;
 
 /// Gives a type that parses from text and prints as text the same form in every serde format.
 macro_rules! serde_as_text {

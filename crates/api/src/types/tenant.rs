@@ -1,7 +1,5 @@
 //! A customer's database with all its branches.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use silt_base::{PostgresVersion, TenantId};
 use utoipa::ToSchema;
@@ -38,9 +36,6 @@ pub struct Tenant {
     /// Whether `app` is a superuser in new forks.
     #[serde(default)]
     pub fork_superuser: bool,
-    /// The settings of Postgres that all its branches have.
-    #[serde(default)]
-    pub settings: BTreeMap<String, String>,
     pub created_at: Timestamp,
 }
 
@@ -71,13 +66,6 @@ impl CreateTenant {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct SplitTenant {
-    /// The present count doubled once or more, and at most 16.
-    pub shards: u8,
-}
-
 /// Changes the settings that are given.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -96,10 +84,6 @@ pub struct UpdateTenant {
     /// Whether `app` is a superuser in the forks that are made from now on. False at first.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fork_superuser: Option<bool>,
-    /// Settings of Postgres for all its branches, with their values unquoted. Null removes one, and
-    /// those that are left out stay. One that needs a restart waits for each branch's next start.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub settings: BTreeMap<String, Option<String>>,
     /// Records that `silt tenant sanitize` has been run. From then on, only an operator's URL opens a
     /// state that is not recorded as sanitized.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

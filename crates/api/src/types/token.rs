@@ -17,13 +17,6 @@ pub struct Token {
     pub forks_only: bool,
     /// The one branch that it can fork. It can then use only the forks that it made itself.
     pub from: Option<String>,
-    /// The one branch that it can use and fork. It can also use the forks that it made itself.
-    pub branch: Option<String>,
-    /// It changes nothing, and gets only URLs that cannot write.
-    #[serde(default)]
-    pub read_only: bool,
-    /// The id of the tenant's token that made it, and with which it ends.
-    pub made_by: Option<String>,
     pub note: String,
     pub created_at: Timestamp,
     /// When it stops working.
@@ -44,18 +37,7 @@ pub struct CreateToken {
     /// Confines a forks-only token to this branch, as it is from now on, and to its own forks.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub from: Option<String>,
-    /// Lets it use and fork only this branch, as it is from now on, and its own forks. It ends with the branch.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub branch: Option<String>,
-    /// With `branch`: it may also read that branch's past since its fork, and so its report. The caller
-    /// must be allowed that too.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub since_fork: bool,
-    /// It changes nothing, and gets only URLs that cannot write.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub read_only: bool,
-    /// The token stops working after this long. One for a branch, or made by a tenant's token, has a
-    /// day unless this says otherwise. None outlasts the tenant's token that made it.
+    /// The token stops working after this long.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ttl_seconds: Option<u64>,
     /// What the token is for.

@@ -51,28 +51,6 @@ pub struct FinishImport {
     pub postgres: PostgresVersion,
 }
 
-/// Passwords of an import's source, which are to open the tenant's `main` and none of its forks.
-#[derive(Clone, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ImportPasswords {
-    #[schema(max_items = 50)]
-    pub passwords: Vec<ImportedPassword>,
-}
-
-impl ImportPasswords {
-    /// They are stored in one transaction.
-    pub const COUNT_MAX: usize = 50;
-}
-
-#[derive(Clone, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ImportedPassword {
-    /// What the role has as its `rolpassword` in the tenant.
-    pub placeholder: String,
-    /// What it had at the source.
-    pub verifier: String,
-}
-
 /// The two ways in which an import stores a body of [`ImageFrame`]s.
 #[derive(Clone, Copy)]
 pub enum ImportPart {

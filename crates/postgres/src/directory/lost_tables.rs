@@ -1,17 +1,21 @@
 //! Names the unlogged tables that a fork has empty, though its parent may have rows in them.
 
+use std::collections::HashMap;
+
 use silt_base::{Lsn, Result};
 
 use super::LOADED_DIRECTORIES_MAX;
 use crate::Store;
-use crate::catalog::{
-    Catalog, OID, PG_CLASS, PG_DATABASE, PG_NAMESPACE, RELFILENODE, RELNAMESPACE, by_oid, name_in,
-    relkind,
-};
+use crate::catalog::{Catalog, OID, PG_CLASS, RELFILENODE, Version, relkind};
 use crate::key::{self, Database};
 use crate::page::Field;
 use crate::state::{self, CleanStop, SinceStop};
 
+const PG_DATABASE: u32 = 1262;
+const PG_NAMESPACE: u32 = 2615;
+const RELNAMESPACE: Field<u32> = Field::at(68);
+/// In all three catalogs, the name follows the OID.
+const NAME: std::ops::Range<usize> = 4..68;
 /// No further database is read once there are so many.
 const TABLES_ENOUGH: usize = 1000;
 
@@ -73,4 +77,13 @@ async fn tables_in(
         Some(UnloggedTable { is_sequence, database: database.to_owned(), schema, name })
     };
     Ok(rows.into_values().filter_map(table).collect())
+}
+
+/// Leaves out what transactions that have not ended have made.
+fn by_oid<T>(rows: Vec<Version<T>>) -> HashMap<u32, T> {
+    rows.into_iter().filter(|it| it.pending.is_none()).map(|it| (it.oid, it.value)).collect()
+}
+
+fn name_in(row: &[u8]) -> Option<String> {
+    Some(String::from_utf8_lossy(row.get(NAME)?.split(|&byte| byte == 0).next()?).into_owned())
 }

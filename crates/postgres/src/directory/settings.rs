@@ -2,9 +2,6 @@
 
 use silt_base::PostgresVersion;
 
-use super::parameters::LIMITS;
-use crate::state::Parameters;
-
 /// Only the command line outranks `ALTER SYSTEM`, and no session can change any of these.
 const PINNED: [(&str, &str); 12] = [
     // Below this, bulk loads skip the log.
@@ -41,29 +38,6 @@ const PINNED_SINCE: [(PostgresVersion, &str, &str); 4] = [
 pub fn pinned(version: PostgresVersion) -> impl Iterator<Item = (&'static str, &'static str)> {
     let later = PINNED_SINCE.into_iter().filter(move |(since, ..)| *since <= version);
     PINNED.into_iter().chain(later.map(|(_, name, value)| (name, value)))
-}
-
-/// What a replica needs besides.
-const STANDBY: [(&str, &str); 5] = [
-    // The host has a read wait for more WAL, so Postgres need not.
-    ("wal_retrieve_retry_interval", "1ms"),
-    ("recovery_target_timeline", "current"),
-    // While one query holds up replay, all others grow stale and new sessions wait.
-    ("max_standby_archive_delay", "5s"),
-    ("recovery_min_apply_delay", "0"),
-    // Redo's hints bring evicted pages in batches. The library remembers this many for each file.
-    ("maintenance_io_concurrency", "64"),
-];
-
-/// Gives a replica its writer's limits. With lower ones, Postgres would pause its replay for good.
-pub fn add_for_standby(settings: &mut Vec<(&'static str, String)>, writer: &Parameters) {
-    settings.extend(STANDBY.map(|(name, value)| (name, value.to_owned())));
-    for ((name, _), limit) in LIMITS.into_iter().zip(writer.limits) {
-        let needed = settings.iter().filter(|it| it.0 == name).filter_map(|it| it.1.parse().ok());
-        let limit = needed.fold(limit, u32::max);
-        settings.retain(|it| it.0 != name);
-        settings.push((name, limit.to_string()));
-    }
 }
 
 /// The defaults on which answers depend, so that an export has them too.

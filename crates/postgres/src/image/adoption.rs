@@ -11,7 +11,6 @@ use super::staging::{ROLES, StagingDirectory, TEMPLATE_DATABASE};
 use super::{APP_DATABASE, Sanitizer, checksums, recovery};
 use crate::RelationFile;
 use crate::directory::path::PREPARED;
-use crate::passwords::{IMPORTABLE, SourcePassword};
 
 const SKIP_BUILT_IN_OIDS: &str = include_str!("sql/skip_built_in_oids.sql");
 const TRY_COLLATIONS: &str = include_str!("sql/try_collations.sql");
@@ -41,22 +40,13 @@ pub struct Adopted {
     tables: u64,
 }
 
-/// What has become of a copy.
-pub struct Adoption {
-    pub databases: Vec<Adopted>,
-    /// Each privilege, secret or stray segment that was left behind.
-    pub removed: Vec<String>,
-    /// Those for which the copy now has placeholders.
-    pub passwords: Vec<SourcePassword>,
-}
-
-/// `was_standby` is for a copy that has been promoted already.
+/// `was_standby` is for a copy that has been promoted already. Also returns each privilege, secret
+/// or stray segment that was left behind.
 pub fn adopt(
     staging: &StagingDirectory,
     was_standby: bool,
-    keeps_passwords: bool,
     sanitizer: &mut Sanitizer,
-) -> Result<Adoption> {
+) -> Result<(Vec<Adopted>, Vec<String>)> {
     let recovered = recovery::recover(staging, None);
     let started =
         recovered.and_then(|it| staging.execute(TEMPLATE_DATABASE, "").and(Ok(it.source)));
@@ -71,7 +61,6 @@ pub fn adopt(
     {
         return Err(Error::invalid(format_args!("the source has a role admin: {ADMIN_IS_TAKEN}")));
     }
-    let passwords = if keeps_passwords { take_passwords(staging)? } else { Vec::new() };
     let is_app_free = !is_app_used(staging)?;
     staging.execute(
         TEMPLATE_DATABASE,
@@ -99,32 +88,7 @@ pub fn adopt(
     }
     let orphans = drop_orphaned_strays(staging)?;
     drop_dead_secrets(staging)?;
-    let removed = removed.into_iter().map(|change| change.line).chain(orphans).collect();
-    Ok(Adoption { databases: counted, removed, passwords })
-}
-
-/// Must come while the source's superusers still are such. The sanitizer then removes the dead rows.
-fn take_passwords(staging: &StagingDirectory) -> Result<Vec<SourcePassword>> {
-    let query = format!(
-        "SELECT concat_ws(' ', oid, rolpassword, rolname) FROM pg_authid WHERE {IMPORTABLE}"
-    );
-    let (mut passwords, mut script) = (Vec::new(), "SET search_path = pg_catalog;\n\n".to_owned());
-    for row in staging.rows(TEMPLATE_DATABASE.as_bytes(), "", &query)? {
-        let [id, verifier, role] = Vec::from_iter(row.splitn(3, |byte| *byte == b' '))[..] else {
-            continue;
-        };
-        let id: u32 = String::from_utf8_lossy(id).parse().map_err(Error::internal)?;
-        let password = SourcePassword::new(role, String::from_utf8_lossy(verifier).into());
-        script += &format!(
-            "UPDATE pg_authid SET rolpassword = '{}' WHERE oid = '{id}';\n\n",
-            password.placeholder
-        );
-        passwords.push(password);
-    }
-    if !passwords.is_empty() {
-        staging.execute(TEMPLATE_DATABASE, &script)?;
-    }
-    Ok(passwords)
+    Ok((counted, removed.into_iter().map(|change| change.line).chain(orphans).collect()))
 }
 
 fn is_app_used(staging: &StagingDirectory) -> Result<bool> {

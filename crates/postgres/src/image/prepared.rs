@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use silt_base::{Context, Error, ErrorKind, PostgresVersion, Result};
 
-use super::adoption::Adoption;
 use super::contents::{Values, paths_read};
 use super::copy::FileVersion;
 use super::placeholders::{Originals, Placeholders};
@@ -22,7 +21,6 @@ use super::{
     DirectoryImage, Omission, Progress, Sanitizer, Source, Stash, adoption, lost_rows,
     side_by_side, tablespaces, visibility_maps,
 };
-use crate::passwords::SourcePassword;
 
 /// Rises with each change to how a copy is checked or prepared, so that no earlier one is resumed.
 const PREPARATION: u32 = 6;
@@ -34,8 +32,6 @@ pub struct CopyOptions {
     pub database: Option<String>,
     /// The `postgresql.conf` of a data directory.
     pub config_file: Option<PathBuf>,
-    /// Whether the cluster takes the passwords of the source's ordinary roles.
-    pub keeps_passwords: bool,
 }
 
 /// A private copy of a source, with Silt's roles and without the source's privileges and secrets.
@@ -49,9 +45,6 @@ pub struct PreparedCopy {
     /// The settings and the unlogged rows that it lacks.
     #[serde(default)]
     pub omissions: Vec<Omission>,
-    /// Those for which it has placeholders.
-    #[serde(default)]
-    pub passwords: Vec<SourcePassword>,
     #[serde(default)]
     preparation: u32,
     wanted_database: Option<String>,
@@ -88,7 +81,7 @@ impl PreparedCopy {
                 Files::Snapshot(Snapshot::take(it, postgres, work_directory, stash, progress)?)
             }
         };
-        let (staging, (Adoption { databases, removed, passwords }, omissions)) = loop {
+        let (staging, ((databases, removed), omissions)) = loop {
             let mut staging = StagingDirectory::for_source(work_directory, postgres)?;
             let (settings, was_standby) = match &mut files {
                 Files::Directory(it) => {
@@ -105,8 +98,7 @@ impl PreparedCopy {
             staging.originals = placeholders.originals.clone();
             tablespaces::keep_inside(&staging.data(), postgres)?;
             let mut sanitizer = Sanitizer::new(work_directory, postgres, superuser)?;
-            let adopted =
-                adoption::adopt(&staging, was_standby, options.keeps_passwords, &mut sanitizer);
+            let adopted = adoption::adopt(&staging, was_standby, &mut sanitizer);
             let adopted = adopted.and_then(|adopted| {
                 Ok((
                     adopted,
@@ -134,7 +126,6 @@ impl PreparedCopy {
             database: adoption::choose_database(databases, database, landed.as_deref())?,
             removed,
             omissions,
-            passwords,
             preparation: PREPARATION,
             wanted_database: database.map(String::from),
             source_fingerprint,

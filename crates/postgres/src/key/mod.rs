@@ -12,9 +12,6 @@
 //! | tablespace | | tablespace | | | nothing |
 //! | database | database | | | | the relation map, if the directory has one |
 //! | prepared | | transaction | | | its two-phase file |
-//! | slots | | 0 | | | all logical replication slots |
-//! | slots | | 1 | | a slot's number | its snapshot |
-//! | slots | a record's end | | | | its mappings of a rewritten catalog |
 //!
 //! Only the first kind is spread over shards, and its shard does not depend on the database, so
 //! each shard can copy a database by itself. No value lists others: a listing is a range scan.
@@ -33,7 +30,6 @@ pub(crate) const STATE: u8 = 4;
 pub(crate) const TABLESPACE: u8 = 5;
 pub(crate) const DATABASE: u8 = 6;
 pub(crate) const PREPARED: u8 = 7;
-pub(crate) const SLOTS: u8 = 8;
 
 /// The kinds that hold a relation.
 pub(crate) const RELATION_KINDS: [u8; 3] = [Key::STRIPED, FREE_SPACE, SIZE];

@@ -8,7 +8,6 @@ mod counters;
 mod fingerprint;
 mod origins;
 mod running;
-mod slots;
 
 use std::time::{Duration, SystemTime};
 
@@ -22,7 +21,6 @@ pub use self::counters::{CommitTimeSpan, Counters, NextXid, follows};
 pub use self::fingerprint::Fingerprint;
 pub use self::origins::{Origins, Progress};
 pub use self::running::Running;
-pub use self::slots::{SLOTS_MAX, Slot, Slots};
 use crate::legacy::short_items;
 pub(crate) use crate::legacy::{ClockSteps, Misdating};
 use crate::wal::Boundary;
@@ -32,7 +30,7 @@ use crate::{Store, key};
 const FORMAT: u8 = 3;
 
 /// A value with a key of its own, which every timeline has at every position. Only [`Running`],
-/// [`CleanStop`], [`Misdating`], [`Origins`] and [`Slots`] can be absent.
+/// [`CleanStop`], [`Misdating`] and [`Origins`] can be absent.
 pub trait Item: Serialize + DeserializeOwned {
     const KEY: Key;
 

@@ -43,13 +43,6 @@ impl Running {
         ranges
     }
 
-    /// The first of the [`Self::candidates`] on the circle of ids, unless the list is too old to say.
-    pub fn oldest(&self, next: NextXid) -> Option<u32> {
-        next.0.checked_sub(self.later.0).filter(|since| *since < 1 << 31)?;
-        let older = |oldest, &xid| if follows(oldest, xid) { xid } else { oldest };
-        Some(self.xids.iter().fold(self.later.xid(), older))
-    }
-
     /// Whether `xid` is among the [`Self::candidates`].
     pub fn covers(&self, xid: u32, next: NextXid) -> bool {
         self.xids.binary_search(&xid).is_ok()

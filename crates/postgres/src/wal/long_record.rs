@@ -1,8 +1,8 @@
 //! Shortens a record that is over the limit, by dropping what nothing will read.
 //!
-//! Of a logical message that is all, unless the branch is decoded. Of a commit it is the invalidation
+//! Of a logical message that is all, since no branch is decoded. Of a commit it is the invalidation
 //! messages. Postgres logs one of 16 bytes for nearly every command that changes a catalog, such as
-//! each `lo_create`. Only a replica needs them, and it ends when it meets a filler.
+//! each `lo_create`. Only a standby that replays the record needs them, and no compute does that.
 //!
 //! Later LSNs must not move, so a filler record takes the place of the first messages:
 //!
@@ -20,9 +20,7 @@ use super::effect::{Ending, INVALIDATION_BYTES};
 use super::frame::RECORD_BYTES_MAX;
 use super::layout::{self, Boundary, LOG_PAGE_BYTES, PAGE_HEADER_BYTES};
 use super::operation::{transaction, xlog};
-use super::record::{
-    self, CHECKSUM_AT, HEADER_BYTES, Header, Manager, Record, TAG_MAIN_LONG, TAG_ORIGIN,
-};
+use super::record::{self, CHECKSUM_AT, HEADER_BYTES, Header, Manager, TAG_MAIN_LONG, TAG_ORIGIN};
 use crate::reader::Reader;
 
 /// How much of a record is rewritten at a time. It never reaches the record's last page, so it is
@@ -82,13 +80,6 @@ pub fn shorten(
     Attempt::Moved(layout::skip_header(moved))
 }
 
-/// Whether the record at the front of `log` is known to be a logical message.
-pub fn is_message(log: &[u8], after: Boundary, settled: Lsn) -> bool {
-    let header = read(log, after.end, HEADER_BYTES as u32, settled);
-    let header = header.and_then(|bytes| Header::decode(&bytes).ok());
-    header.is_some_and(|it| it.manager == Manager::LogicalMessage as u8)
-}
-
 /// Makes the whole record at the front of `log` name the one that really is before it.
 pub fn relink(version: PostgresVersion, log: &mut [u8], after: Boundary) {
     let bytes = read(log, after.end, HEADER_BYTES as u32, Lsn::MAX).expect("all is settled");
@@ -96,12 +87,6 @@ pub fn relink(version: PostgresVersion, log: &mut [u8], after: Boundary) {
     let mut new = Header { previous: after.last_start, ..old };
     new.checksum ^= header_sum(&bytes) ^ header_sum(&new.encode());
     write(version, log, after.end, new.length, &new.encode());
-}
-
-/// Whether [`shorten`] has made this record.
-pub fn is_filler(record: &Record) -> bool {
-    (record.manager, record.operation) == (Manager::Xlog, xlog::NOTHING)
-        && record.main.len() > FILLER_BYTES_MIN / 2
 }
 
 fn is_commit(header: &Header) -> bool {
@@ -216,6 +201,7 @@ mod tests {
     use crate::wal::WalValidator;
     use crate::wal::effect::{Effect, TransactionEffect};
     use crate::wal::frame::Framer;
+    use crate::wal::record::Record;
 
     const START: Boundary = Boundary { last_start: Lsn(0x100_0028), end: Lsn(0x100_1FF0) };
     /// Postgres's flags for subtransactions, invalidations and a replication origin.

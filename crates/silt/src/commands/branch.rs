@@ -9,9 +9,7 @@ use silt_api::{
 use silt_base::{Error, ErrorKind, Result};
 
 use super::arguments::{BranchAt, BranchPath, moment, seconds};
-use super::branch_options::Update;
 use super::deleted::{deleted_table, loss_note, show_deletion};
-use super::report::ShowReport;
 use crate::context::Context;
 use crate::output::{cell, table, time};
 
@@ -35,7 +33,7 @@ pub enum Command {
         #[arg(long)]
         start: bool,
     },
-    /// Show a tenant's branches as a tree, and which are awake
+    /// Show a tenant's branches as a tree
     List {
         tenant: String,
         /// Show instead the deleted branches that can be undeleted
@@ -99,18 +97,11 @@ day. Any other is gone at once.")]
         #[arg(long, value_name = "BRANCH")]
         keep_as: Option<String>,
     },
-    /// Give a branch new passwords, which ends its sessions and voids its old URLs and its roles' passwords
+    /// Give a branch new passwords, which ends its sessions and voids its old URLs
     RotatePassword {
         #[arg(value_name = "TENANT/BRANCH")]
         path: BranchPath,
-        /// Let the passwords that roles have in Postgres go on working
-        #[arg(long)]
-        keep_roles: bool,
     },
-    /// Say what was done to a fork: to its schema and rows, and which locks and statements took longest
-    Report(ShowReport),
-    /// Change a branch's size or idle timeout, which its forks do not inherit
-    Update(Update),
     /// Set or remove the time after which a branch is deleted
     Expire {
         #[arg(value_name = "TENANT/BRANCH")]
@@ -208,19 +199,14 @@ impl Command {
                 let text = format!("Restored {path} to {at}. Its old state is {kept}.{loss}");
                 output.show(&restored, text)
             }
-            Self::RotatePassword { path, keep_roles } => {
-                let wanted = silt_api::RotatePassword { keep_roles };
-                let branch = client.rotate_password_as(&path.tenant, &path.branch, wanted).await?;
-                let roles =
-                    if keep_roles { "" } else { " Roles' own passwords must be set again." };
+            Self::RotatePassword { path } => {
+                let branch = client.rotate_password(&path.tenant, &path.branch).await?;
                 let loss = loss_note(branch.lost_unlogged_rows);
                 output.show(
                     &branch,
-                    format_args!("Changed. `silt url {path}` gives the new URL.{roles}{loss}"),
+                    format_args!("Changed. `silt url {path}` gives the new URL.{loss}"),
                 )
             }
-            Self::Report(report) => report.run(context).await,
-            Self::Update(update) => update.run(context).await,
             Self::Expire { path, ttl } => {
                 let request = UpdateBranch::expire_after(ttl);
                 let branch = client.update_branch(&path.tenant, &path.branch, &request).await?;
@@ -268,7 +254,6 @@ fn tree(branches: &[Branch]) -> String {
             let twig = if depth == 0 { "" } else { "└ " };
             rows.push([
                 format!("{indent}{twig}{}", branch.name),
-                cell(branch.awake.map(|is_awake| if is_awake { "awake" } else { "asleep" })),
                 branch.forked_at.to_string(),
                 time(branch.created_at),
                 if branch.protected {
@@ -281,5 +266,5 @@ fn tree(branches: &[Branch]) -> String {
             pending.extend(own.into_iter().rev().map(|child| (child, depth + 1)));
         }
     }
-    table(["NAME", "STATE", "FORKED AT", "CREATED", "EXPIRES"], rows)
+    table(["NAME", "FORKED AT", "CREATED", "EXPIRES"], rows)
 }

@@ -4,7 +4,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 
-use silt_api::{BranchUrl, Driver, PostgresUrl, ReplicaQuery, UrlQuery};
+use silt_api::{BranchUrl, Driver, PostgresUrl, UrlQuery};
 use silt_base::{Error, Result};
 use silt_wire::protocol::control;
 
@@ -21,29 +21,18 @@ struct Login {
     /// As the superuser; for operators
     #[arg(long)]
     admin: bool,
-    /// Read-only, on a replica that follows the branch's head
-    #[arg(long, conflicts_with = "at")]
-    replica: bool,
-    /// Begin a session on the replica at once, even if that is behind or cut off
-    #[arg(long, requires = "replica")]
-    accept_stale: bool,
 }
 
 impl Login {
     async fn fetch(&self, context: &Context) -> Result<BranchUrl> {
         let BranchAt { path, at } = &self.branch;
-        if self.replica {
-            let which = ReplicaQuery { accept_stale: self.accept_stale, admin: self.admin };
-            return context.client()?.replica_url(&path.tenant, &path.branch, which).await;
-        }
         let which = UrlQuery { at: *at, admin: self.admin };
         context.client()?.url(&path.tenant, &path.branch, which).await
     }
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "With --at the URL is read-only, and always shows that moment.\n\
-                        With --replica it is read-only, and a new session sees every commit so far.")]
+#[command(after_help = "With --at the URL is read-only, and always shows that moment.")]
 pub struct Url {
     #[command(flatten)]
     login: Login,
@@ -84,8 +73,8 @@ impl Psql {
             psql.arg(option).arg(value).env(variable, "/within-silt-psql-give-a-host-and-a-port");
         }
         // Whoever names a branch there may give `-U` a plain role.
-        if let (Some(options), BranchAt { path, at: None }, false) =
-            (own_options_without_branch(), &self.login.branch, self.login.replica)
+        if let (Some(options), BranchAt { path, at: None }) =
+            (own_options_without_branch(), &self.login.branch)
         {
             let role = if self.login.admin {
                 control::Login::ADMIN_ROLE

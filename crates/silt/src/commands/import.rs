@@ -2,7 +2,6 @@
 
 mod logical;
 mod omissions;
-mod passwords;
 mod physical;
 mod shard_count;
 mod staging;
@@ -32,11 +31,10 @@ Examples:
 The source is only read. Of a directory, or a server that allows a replication connection, the files
 are copied: all databases and roles. They have the rows of unlogged tables only if the directory was
 stopped cleanly. Of any other server, one database is copied over SQL, by a role that need only
-read. The server's settings that change answers, such as its time zone, come along. Ordinary roles' passwords
-open `main`, and no fork. Event triggers, grants on restricted functions, and superusers' passwords
-are left behind. Large tables go straight to the
-cluster, so this machine needs no room for them. If an import of files breaks off after the source
-has been read, the same command resumes it.")]
+read. The server's settings that change answers, such as its time zone, come along. Event triggers,
+grants on restricted functions, and passwords are left behind. A running server's large tables go
+straight to the cluster, so this machine needs no room for them. If an import of files breaks off
+after the source has been read, the same command resumes it.")]
 pub struct Import {
     /// The new tenant
     name: String,
@@ -47,7 +45,7 @@ pub struct Import {
     /// most tables]
     #[arg(long)]
     database: Option<String>,
-    /// How many page servers share its pages at first [default: 1, doubled
+    /// How many page servers share its pages; it cannot be changed later [default: 1, doubled
     /// until each has at most 256 GB, up to 16 and the number of page servers]
     #[arg(long)]
     shards: Option<u8>,

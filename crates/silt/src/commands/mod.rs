@@ -11,9 +11,7 @@ macro_rules! tell {
 mod arguments;
 mod audit;
 mod bench;
-mod bisect;
 mod branch;
-mod branch_options;
 mod catalog;
 mod cluster;
 mod compute;
@@ -26,10 +24,8 @@ mod export;
 mod import;
 mod logs;
 mod masking;
-mod mcp;
 mod node;
 mod proxy;
-mod report;
 mod rescue;
 mod run;
 mod sanitize;
@@ -37,7 +33,6 @@ mod security;
 mod storage;
 mod tenant;
 mod upgrade;
-mod usage;
 mod warm;
 
 use std::process::ExitCode;
@@ -84,12 +79,8 @@ pub enum Command {
     Lsn(connect::Position),
     /// Compare the schemas of two branches or moments
     Diff(diff::Diff),
-    /// Find the first commit after which a check is false
-    Bisect(bisect::Bisect),
     /// Run a command against a fork of its own, then delete the fork
     Run(run::Run),
-    /// Serve the Model Context Protocol on standard input and output, for an agent
-    Mcp(mcp::Mcp),
     /// Print a branch's Postgres log
     Logs(logs::Logs),
     /// Show, start or stop a branch's Postgres server
@@ -113,8 +104,6 @@ pub enum Command {
     Token(security::Token),
     /// Show who changed what, and when
     Audit(audit::Audit),
-    /// Show a tenant's compute time, WAL, forks and stored bytes, by the hour
-    Usage(usage::Usage),
     /// Set up TLS and authentication for a cluster
     #[command(subcommand)]
     Secrets(security::Secrets),
@@ -141,8 +130,6 @@ impl Command {
             Self::Status => cluster::status(context).await?,
             Self::Doctor(doctor) => doctor.run(context).await?,
             Self::Diff(diff) => return diff.run(context).await,
-            Self::Bisect(bisect) => bisect.run(context).await?,
-            Self::Mcp(mcp) => mcp.run(context).await?,
             Self::Node(command) => command.run(context).await?,
             Self::Upgrade(command) => command.run(context).await?,
             Self::Tenant(command) => command.run(context).await?,
@@ -162,7 +149,6 @@ impl Command {
             Self::Bench(benchmark) => bench::run(benchmark, context).await?,
             Self::Token(command) => command.run(context).await?,
             Self::Audit(audit) => audit.run(context).await?,
-            Self::Usage(usage) => usage.run(context).await?,
             Self::Secrets(command) => command.run(context)?,
             Self::Serve(role) => role.run().await?,
             Self::Completions { shell } => print_completions(shell)?,

@@ -66,16 +66,7 @@ pub enum Token {
         /// Let it fork only this branch, as it is from now on, and use only its own forks
         #[arg(long, requires = "forks_only", value_name = "BRANCH")]
         from: Option<String>,
-        /// For an agent: it can use and fork only this branch, and its own forks, and ends with the branch
-        #[arg(long, requires = "tenant", conflicts_with = "forks_only")]
-        branch: Option<String>,
-        /// Let it also read that branch's past since its fork, and so its report
-        #[arg(long, requires = "branch")]
-        since_fork: bool,
-        /// It changes nothing, and gets only URLs that cannot write
-        #[arg(long, requires = "tenant")]
-        read_only: bool,
-        /// How long it works, like 30days [default: a day with --branch or if a tenant's token makes it, else for good]
+        /// How long it works, like 30days [default: until it is revoked]
         #[arg(long, visible_alias = "expires-in", value_name = "DURATION", value_parser = seconds)]
         ttl: Option<u64>,
         /// What it is for
@@ -84,7 +75,7 @@ pub enum Token {
     },
     /// List the tokens that have not been revoked
     List,
-    /// Make a token useless at once, and with it the tokens that depend on it
+    /// Make a token useless, at once
     Revoke {
         /// As `silt token list` shows it
         id: String,
@@ -95,17 +86,8 @@ impl Token {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, output) = (context.client()?, context.output);
         match self {
-            Self::Create { tenant, forks_only, from, branch, since_fork, read_only, ttl, note } => {
-                let request = CreateToken {
-                    tenant,
-                    forks_only,
-                    from,
-                    branch,
-                    since_fork,
-                    read_only,
-                    ttl_seconds: ttl,
-                    note,
-                };
+            Self::Create { tenant, forks_only, from, ttl, note } => {
+                let request = CreateToken { tenant, forks_only, from, ttl_seconds: ttl, note };
                 let token = client.create_token(&request).await?;
                 output.show(&token, cell(token.secret.as_ref()))
             }
@@ -113,12 +95,11 @@ impl Token {
                 let tokens = client.tokens().await?;
                 let rows = tokens.iter().map(|token| {
                     let tenant = cell(token.tenant.as_ref());
-                    let scope = match (&token.branch, &token.from) {
-                        (Some(branch), _) => format!("{branch} and its forks"),
-                        (_, Some(branch)) => format!("forks of {branch}"),
-                        _ if token.forks_only => "forks only".to_owned(),
-                        _ => "full".to_owned(),
-                    } + if token.read_only { ", read-only" } else { "" };
+                    let scope = match &token.from {
+                        Some(branch) => format!("forks of {branch}"),
+                        None if token.forks_only => "forks only".to_owned(),
+                        None => "full".to_owned(),
+                    };
                     let (created, expires) =
                         (time(token.created_at), cell(token.expires_at.map(time)));
                     [token.id.clone(), tenant, scope, created, expires, token.note.clone()]

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use silt_api::{CreateTenant, FIRST_BRANCH, Tenant, UndeleteTenant, UpdateTenant};
-use silt_base::{Error, PostgresVersion, Result, parse_size};
-use silt_compute::SettingList;
+use silt_base::{PostgresVersion, Result, parse_size};
 
 use super::arguments::seconds;
 use super::deleted::{deleted_table, show_deletion};
@@ -22,7 +21,7 @@ pub enum Command {
     Create {
         /// Up to 63 small letters, digits, hyphens and underscores
         name: String,
-        /// How many page servers share its pages at first [default: 1]
+        /// How many page servers share its pages; it cannot be changed later [default: 1]
         #[arg(long)]
         shards: Option<u8>,
         /// How far back any moment can be read and forked [default: 7days]
@@ -54,13 +53,6 @@ pub enum Command {
     Show { name: String },
     /// Download a tenant to page servers' disks, so that even its first run is fast
     Warm(Warm),
-    /// Spread a tenant over more page servers while it runs; shards are never joined again
-    Split {
-        name: String,
-        /// The present count doubled once or more, and at most 16
-        #[arg(long)]
-        shards: u8,
-    },
     /// Change a tenant's settings
     Update {
         name: String,
@@ -104,21 +96,6 @@ pub struct Settings {
     /// Whether `app` is a superuser in new forks, confined only by the sandbox; false at first
     #[arg(long, value_name = "BOOL")]
     fork_superuser: Option<bool>,
-    /// A setting of Postgres for all its branches, written as in postgresql.conf
-    #[arg(long, value_name = "NAME=VALUE", value_parser = some_settings)]
-    setting: Vec<SettingList>,
-    /// Give a setting of Postgres its default again
-    #[arg(long, value_name = "NAME")]
-    reset_setting: Vec<String>,
-}
-
-/// An empty variable or a comment would otherwise succeed, and change nothing.
-fn some_settings(text: &str) -> Result<SettingList> {
-    let list: SettingList = text.parse()?;
-    if list.0.is_empty() {
-        return Err(Error::invalid("it has no setting like work_mem=8MB"));
-    }
-    Ok(list)
 }
 
 impl Command {
@@ -151,21 +128,14 @@ impl Command {
                 )?;
                 let both = json!({ "tenant": tenant, "storage": storage, "residency": residency });
                 let (bytes, objects) = (storage.bytes, storage.objects);
-                let (text, copies) = (describe(&tenant), residency_table(&residency));
+                let (text, copies) = (listing(&[tenant]), residency_table(&residency));
                 output.show(
                     &both,
                     format_args!("{text}\n\n{bytes} bytes in {objects} objects\n\n{copies}"),
                 )
             }
-            Self::Split { name, shards } => {
-                let tenant = client.split_tenant(&name, shards).await?;
-                output.show(&tenant, listing(std::slice::from_ref(&tenant)))
-            }
             Self::Update { name, settings } => {
-                let resets = settings.reset_setting.iter().map(|it| (it.to_lowercase(), None));
-                let given = settings.setting.into_iter().flat_map(|list| list.0);
                 let request = UpdateTenant {
-                    settings: resets.chain(given.map(|(name, it)| (name, Some(it)))).collect(),
                     history_seconds: settings.history,
                     undelete_seconds: settings.undelete_window,
                     branches_max: settings.branches_max,
@@ -174,14 +144,7 @@ impl Command {
                     ..Default::default()
                 };
                 let tenant = client.update_tenant(&name, &request).await?;
-                let mut text = describe(&tenant);
-                if !request.settings.is_empty() {
-                    text += &format!(
-                        "\n\nBranches that are awake have the change now, unless Postgres needs a \
-                         restart for it. `silt compute stop {name}/{FIRST_BRANCH}` restarts one."
-                    );
-                }
-                output.show(&tenant, text)
+                output.show(&tenant, listing(std::slice::from_ref(&tenant)))
             }
             Self::Delete { name, purge, id } => {
                 let outcome = match id {
@@ -196,16 +159,6 @@ impl Command {
             }
         }
     }
-}
-
-/// Its line of the listing, and its settings of Postgres.
-fn describe(tenant: &Tenant) -> String {
-    let mut text = listing(std::slice::from_ref(tenant));
-    if !tenant.settings.is_empty() {
-        let rows = tenant.settings.iter().map(|(name, value)| [name.clone(), value.clone()]);
-        text += &format!("\n\n{}", table(["SETTING", "VALUE"], rows));
-    }
-    text
 }
 
 fn listing(tenants: &[Tenant]) -> String {

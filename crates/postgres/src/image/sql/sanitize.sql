@@ -112,13 +112,9 @@ FROM changed, unnest(old) AS setting WHERE setting <> ALL (new);
 
 DELETE FROM pg_db_role_setting WHERE setconfig IS NULL;
 
--- Only those stay that can open a login: placeholders, and in a branch those that its library has labelled.
+-- The gateway checks passwords, so nothing needs these.
 WITH changed AS (
-    UPDATE pg_authid SET rolpassword = NULL WHERE rolpassword IS NOT NULL AND (rolsuper OR NOT rolcanlogin OR NOT (
-        rolpassword ~ '^SCRAM-SHA-256[$]1:[0-9a-f]{32}[$]A{43}=:A{43}=$'
-        OR NOT current_setting('silt.is_import')::boolean
-            AND oid IN (SELECT objoid FROM pg_shseclabel WHERE provider = 'silt password')))
-    RETURNING rolname, rolsuper)
+    UPDATE pg_authid SET rolpassword = NULL WHERE rolpassword IS NOT NULL RETURNING rolname, rolsuper)
 INSERT INTO removed SELECT format('the password of role %I', rolname), NOT rolsuper FROM changed;
 
 -- With its slot's name, DROP SUBSCRIPTION on a copy would drop the original's slot.

@@ -6,7 +6,6 @@
 mod clean_stop;
 mod files;
 mod free_space_change;
-mod slots;
 mod transactions;
 
 use silt_base::{Error, Result};
@@ -14,7 +13,6 @@ use silt_base::{Error, Result};
 pub use self::clean_stop::{PageImage, StopRecord, UNLOGGED_FORKS};
 pub use self::files::{FileEffect, Truncation};
 pub use self::free_space_change::FreeSpaceChange;
-pub use self::slots::{SLOT_SNAPSHOT_BYTES_MAX, SlotRecord, SlotState};
 pub use self::transactions::{Ending, INVALIDATION_BYTES, TransactionEffect};
 use super::operation::xlog;
 use super::record::{Manager, Record};
@@ -26,7 +24,6 @@ pub enum Effect<'a> {
     Transactions(TransactionEffect<'a>),
     FreeSpace(FreeSpaceChange),
     CleanStop(StopRecord),
-    Slot(SlotRecord<'a>),
 }
 
 impl<'a> Effect<'a> {
@@ -43,14 +40,14 @@ impl<'a> Effect<'a> {
             ReplicationOrigin => {
                 TransactionEffect::decode_origin(record).map_or(Self::None, Self::Transactions)
             }
+            // Nothing on a branch can decode the log.
             LogicalMessage => Self::None,
             Storage | Database | Tablespace | RelationMap => {
                 Self::Files(FileEffect::decode(record)?)
             }
-            Xlog if record.operation == xlog::CLEAN_STOP => match SlotRecord::decode(record)? {
-                Some(slot) => Self::Slot(slot),
-                None => Self::CleanStop(StopRecord::decode(record)?),
-            },
+            Xlog if record.operation == xlog::CLEAN_STOP => {
+                Self::CleanStop(StopRecord::decode(record)?)
+            }
             Xlog | Transaction | Clog | CommitTimestamp | MultiXact => {
                 TransactionEffect::decode(record)?.map_or(Self::None, Self::Transactions)
             }

@@ -1,6 +1,6 @@
 //! Makes a dump fit to be compared.
 
-use silt_postgres::spell;
+use std::char::REPLACEMENT_CHARACTER;
 
 /// These differ from one dump to the next, or only repeat what follows.
 const NOISE: [&str; 5] = ["\\restrict ", "\\unrestrict ", "-- Name: ", "--\n", "\n"];
@@ -29,6 +29,16 @@ pub fn with_ordinary_app(dump: &str) -> String {
         at += line_length(&dump[at..]);
     }
     dump.to_owned()
+}
+
+/// Unlike `String::from_utf8_lossy`, this never gives the same text for different bytes.
+fn spell(bytes: &[u8]) -> String {
+    let mut text = String::new();
+    for chunk in bytes.utf8_chunks() {
+        text += &chunk.valid().replace(REPLACEMENT_CHARACTER, "\u{fffd}\u{fffd}");
+        text.extend(chunk.invalid().iter().map(|byte| format!("\u{fffd}{byte:02x}")));
+    }
+    text
 }
 
 /// Up to and with the first newline that is outside quotes. `pg_dump` escapes a quote by doubling

@@ -8,7 +8,7 @@ use std::str::FromStr;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::json;
 use silt_api::{At, Client, PostgresUrl, UrlQuery};
-use silt_base::{Context as _, Error, ErrorKind, Result};
+use silt_base::{Context as _, Error, Result};
 use silt_logical::dump_without_locks;
 use silt_postgres::Binaries;
 use similar::TextDiff;
@@ -203,16 +203,7 @@ async fn since_fork(client: &Client, fork: Side) -> Result<String> {
             "{path} is no fork: name two sides, as in `silt diff {path}@TIME {path}`"
         )));
     }
-    let old: Side = format!("{path}@{}", before.forked_at).parse()?;
-    if fork.at.is_none() {
-        match client.report(&path.tenant, &path.branch).await.map(|it| it.schema_diff) {
-            Ok(diff) if diff.is_empty() => return Ok(diff),
-            Ok(diff) => return Ok(format!("--- {}\n+++ {path}\n{diff}", old.label)),
-            // A cluster whose upgrade is not finished makes no reports.
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Conflict) => {}
-            Err(error) => return Err(error),
-        }
-    }
+    let old = format!("{path}@{}", before.forked_at).parse()?;
     let diff = Comparison { old, new: fork }.diff(client).await?;
     if client.branch(&path.tenant, &path.branch).await?.timeline != before.timeline {
         return Err(Error::conflict(format_args!(

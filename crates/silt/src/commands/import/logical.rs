@@ -9,11 +9,11 @@ use silt_api::{
     Tenant, UndeleteBranch, UrlQuery,
 };
 use silt_base::{Context, Error, PostgresVersion, Result, TenantId};
-use silt_logical::{Masking, MaskingKey, Plan, RolePasswords, Rules, Server, Snapshot, Target};
+use silt_logical::{Masking, MaskingKey, Plan, Rules, Server, Snapshot, Target};
 
 use super::omissions::Tolerance;
+use super::shard_count;
 use super::staging::on_empty_branch;
-use super::{passwords, shard_count};
 use crate::interruption::StopRequests;
 use crate::progress::Progress;
 
@@ -64,7 +64,6 @@ impl Options {
         tolerance: Tolerance,
     ) -> Result<Tenant> {
         let stop = &mut StopRequests::listen()?;
-        let passwords = stop.interrupt(self.passwords(client, &source)).await?;
         if self.refresh {
             let tenant = client.tenant(&wanted.name).await?;
             let (plan, _) = stop.interrupt(self.plan(source, Some(tenant.postgres))).await?;
@@ -72,7 +71,7 @@ impl Options {
                 stop.interrupt(check_no_stricter(client, &tenant.name, &plan)).await?;
             }
             return self
-                .copy(client, &tenant.name, None, (plan, passwords), tolerance, stop)
+                .copy(client, &tenant.name, None, plan, tolerance, stop)
                 .await
                 .and(Ok(tenant));
         }
@@ -85,8 +84,7 @@ impl Options {
             .await?;
         // This command may stand still for any time, so it acts only on the `main` that it has made.
         let id = tenant.id;
-        let copied =
-            self.copy(client, &tenant.name, Some(id), (plan, passwords), tolerance, stop).await;
+        let copied = self.copy(client, &tenant.name, Some(id), plan, tolerance, stop).await;
         if copied.is_err()
             && let Err(error) =
                 client.delete_unused_tenant(&tenant.name, &DeleteIfUnused { id }).await
@@ -94,15 +92,6 @@ impl Options {
             eprintln!("warning: the tenant {} was not deleted again: {error}", tenant.name);
         }
         copied.and(Ok(tenant))
-    }
-
-    /// A masked copy is not production, and gets none.
-    async fn passwords(&self, client: &Client, source: &Server) -> Result<Option<RolePasswords>> {
-        if self.masking.is_some() || !passwords::is_upgraded(client).await? {
-            return Ok(None);
-        }
-        let read = RolePasswords::read(source).await;
-        Ok(read.inspect_err(|why| eprintln!("The roles' passwords stay behind: {why}")).ok())
     }
 
     async fn plan(
@@ -128,7 +117,7 @@ impl Options {
         client: &Client,
         tenant: &str,
         if_first_of: Option<TenantId>,
-        (mut plan, passwords): (Plan, Option<RolePasswords>),
+        mut plan: Plan,
         tolerance: Tolerance,
         stop: &mut StopRequests,
     ) -> Result<()> {
@@ -140,10 +129,6 @@ impl Options {
             let report = |done, total| progress.report(done, total);
             tolerance
                 .accept(&plan.load(target, self.sessions.unwrap_or(SESSIONS), report).await?)?;
-            if let Some(passwords) = passwords {
-                passwords::send(client, tenant, &passwords.leave_placeholders(target).await?)
-                    .await?;
-            }
             // Only a clean stop saves the rows of unlogged tables.
             client.stop_compute(tenant, branch, StopCompute::default()).await?;
             let wanted = ReplaceBranch { with: branch.into(), masked: self.masking.is_some() };

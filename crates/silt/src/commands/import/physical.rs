@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use silt_api::{Client, FinishImport, ImportTenant, PendingImport, Tenant, Timestamp};
-use silt_base::{Context, Error, ErrorKind, Result};
+use silt_base::{ClusterVersion, Error, ErrorKind, Result};
 use silt_postgres::image::{CopyOptions, DirectoryImage, PreparedCopy, Source, Stash};
 use tokio::task::spawn_blocking;
 
 use super::stash::ClusterStash;
 use super::upload::upload;
 use super::work_directory::{Checkpoint, WorkDirectory};
-use super::{Import, passwords, shard_count};
+use super::{Import, shard_count};
 use crate::commands::sanitize::superuser_name;
 use crate::interruption::unless_interrupted;
 use crate::progress::Progress;
@@ -29,8 +29,7 @@ pub async fn import(wanted: &Import, client: &Client) -> Result<Tenant> {
     // Opened here, so that it is removed even if the thread that fills it is cut short.
     let parent = wanted.work_dir.clone().unwrap_or_else(std::env::temp_dir);
     let work = WorkDirectory::open(&parent, &wanted.name, &wanted.from)?;
-    let run =
-        Run { wanted, client, work: &work, is_upgraded: passwords::is_upgraded(client).await? };
+    let run = Run { wanted, client, work: &work };
     let outcome = unless_interrupted(async { run.send(run.resume_or_copy().await?).await }).await;
     match &outcome {
         Ok(_) => work.forget()?,
@@ -47,20 +46,12 @@ struct Run<'a> {
     wanted: &'a Import,
     client: &'a Client,
     work: &'a WorkDirectory,
-    is_upgraded: bool,
 }
 
 impl Run<'_> {
     fn source(&self) -> (Source, CopyOptions) {
         let Import { from, database, config_file, .. } = self.wanted;
-        (
-            from.clone(),
-            CopyOptions {
-                database: database.clone(),
-                config_file: config_file.clone(),
-                keeps_passwords: self.is_upgraded,
-            },
-        )
+        (from.clone(), CopyOptions { database: database.clone(), config_file: config_file.clone() })
     }
 
     async fn resume_or_copy(&self) -> Result<Ready> {
@@ -123,7 +114,9 @@ impl Run<'_> {
             return Ok(None);
         };
         // Until then, a request may reach a controller that has no stash.
-        if !self.is_upgraded {
+        if ClusterVersion(self.client.upgrade().await?.cluster_version)
+            < ClusterVersion::CHECKED_STATE
+        {
             eprintln!("Until `silt upgrade finish` has run, --work-dir must hold the whole source");
             return Ok(None);
         }
@@ -156,12 +149,7 @@ impl Run<'_> {
             position: image.position(),
             postgres: checkpoint.copy.postgres,
         };
-        let tenant = client.finish_import(import.id, &finish).await?;
-        // The tenant exists, so there is nothing to resume or to cancel.
-        self.work.forget()?;
-        let sent = passwords::send(&client, name, &checkpoint.copy.passwords).await;
-        sent.context(format_args!("{name} is imported, but its roles need new passwords"))
-            .and(Ok(tenant))
+        client.finish_import(import.id, &finish).await
     }
 
     async fn abandon(&self) -> Result<()> {

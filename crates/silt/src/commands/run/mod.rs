@@ -10,7 +10,6 @@ mod hold;
 mod interrupts;
 mod statements;
 mod timing;
-mod token;
 mod trust;
 
 use std::io::Write;
@@ -33,7 +32,6 @@ use self::failure::FailureReport;
 use self::timing::RunTiming;
 use self::trust::Trust;
 use super::arguments::{BranchAt, BranchPath};
-use super::report::RunReport;
 use crate::context::Context;
 use crate::interruption::StopRequests;
 use crate::serve::allow_many_open_files;
@@ -50,7 +48,7 @@ const SIGNAL_EXIT_BASE: i32 = 128;
 #[derive(clap::Args)]
 #[command(
     after_help = "The command gets the fork's URL in DATABASE_URL, the same in PGHOST, PGPORT, PGUSER,\n\
-                        PGPASSWORD and PGDATABASE, and its name in SILT_BRANCH. It gets no token unless you ask.\n\
+                        PGPASSWORD and PGDATABASE, and its name in SILT_BRANCH. It gets no token.\n\
                         That URL is on loopback. Containers and other machines use DATABASE_URL_DIRECT.\n\
                         With TLS, PGSSLROOTCERT and NODE_EXTRA_CA_CERTS name the authorities to trust.\n\
                         Example: silt run shop/main -- sh -c './migrate && pytest'"
@@ -64,9 +62,6 @@ pub struct Run {
     /// Give the gateways' URL in place of one on loopback; a statement then takes two round trips
     #[arg(long)]
     direct: bool,
-    /// Give the command a token in SILT_TOKEN that can use and fork only its fork, and ends with the run
-    #[arg(long)]
-    give_token: bool,
     /// At the end, print to standard error where the run waited
     #[arg(long)]
     timing: bool,
@@ -74,8 +69,6 @@ pub struct Run {
     #[arg(long, value_name = "DURATION", num_args = 0..=1, require_equals = true,
         default_missing_value = "1h", value_parser = failure::parse_time_to_live)]
     keep_on_failure: Option<Duration>,
-    #[command(flatten)]
-    report: RunReport,
     /// The program and its arguments; its exit code becomes that of `silt run`
     #[arg(last = true, required = true)]
     command: Vec<String>,
@@ -88,7 +81,6 @@ impl Run {
         let request = CreateBranch { at, ..fork_for_a_run(parent.branch) };
         let fork = BranchPath { tenant: parent.tenant, branch: request.name.clone() };
         let route = if self.direct { Route::Direct } else { Route::Forwarded };
-        self.report.prepare()?;
         let mut watcher = delete_when_this_process_ends(&fork)?;
         hide_own_secrets()?;
         let began = Instant::now();
@@ -118,8 +110,6 @@ impl Run {
             trust.clone(),
         )?;
         command.env("SILT_BRANCH", fork.to_string());
-        let token = self.give_token.then(|| token::give(&mut command, &client, &options, &fork));
-        let token = OptionFuture::from(token).await.transpose()?;
         interrupts::note_senders()?;
         let mut stop_requests = StopRequests::listen()?;
         let status = tokio::select! {
@@ -130,13 +120,7 @@ impl Run {
         let command = forked.elapsed();
 
         let has_failed = status.as_ref().is_ok_and(|status| !status.success());
-        let reported = tokio::select! {
-            biased;
-            reported = self.report.make(&client, &fork, context.output) => reported,
-            _ = stop_requests.next() => Err(Error::unavailable("interrupted, so there is no report")),
-        };
-        let is_reported = reported.inspect_err(|error| tell!("error: {error}")).is_ok();
-        let keep_for = self.keep_on_failure.filter(|_| has_failed || !is_reported);
+        let keep_for = self.keep_on_failure.filter(|_| has_failed);
         if keep_for.is_some() {
             watcher.kill().await?;
         }
@@ -145,14 +129,11 @@ impl Run {
             is_confirmed = matches!(confirmed.await, Ok(Ok(())));
             let compute = self.timing.then(|| client.compute(&fork.tenant, &fork.branch));
             let compute = OptionFuture::from(compute).await;
-            if has_failed || keep_for.is_some() {
+            if has_failed {
                 let slowest = statements::slowest(&url, trust);
                 FailureReport::gather(&client, &fork, keep_for, slowest).await.show(context.output);
             }
 
-            if let Some(token) = &token {
-                token::end(&client, token).await;
-            }
             let dropping = Instant::now();
             if keep_for.is_none() {
                 match client.delete_branch(&fork.tenant, &fork.branch).await {
@@ -176,7 +157,7 @@ impl Run {
             _ = stop_requests.next() => tell!("warning: interrupted, so {fork} goes later"),
         }
         let status = status.context(&self.command[0])?;
-        if status.success() && !(is_confirmed && is_reported) {
+        if status.success() && !is_confirmed {
             return Ok(ExitCode::FAILURE);
         }
         let code = status.code().or(status.signal().map(|signal| SIGNAL_EXIT_BASE + signal));
