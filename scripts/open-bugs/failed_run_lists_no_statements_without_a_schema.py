@@ -7,7 +7,7 @@ from lib.faults import *
 
 c = Small("--pageservers", 1)
 c.tenant("t")
-c.cli("tenant", "update", "t", "--setting", f"search_path={'public' if CONTROL else 'absent'}")
+sql(c.url("t/main"), f"alter database app set search_path = {'public' if CONTROL else 'absent'}")
 code, printed = c.run("run", "t/main", "--", "sh", "-c", "psql -c 'select pg_sleep(1)' >/dev/null && exit 3")
 code == 3 or unreached(printed)
 verdict("pg_sleep" not in printed, f"the run lists no statement: {printed}")
