@@ -95,7 +95,7 @@ class Trial:
         late = sum(seconds > bound for seconds in later)
         stall = max(time.time() - s.commit_began, *(seconds if ok else math.inf for ok, _, seconds in s.commits[:]))
         findings = {
-            f"{late} of {len(later)} runs after {RECOVERY} s failed or took over {bound:.1f} s (usually {s.usual:.1f} s)": (
+            f"{late} of {len(later)} runs after {RECOVERY} s failed or took over {bound:.1f} s, not {s.usual:.1f}": (
                 late > len(later) / 10
             ),
             f"the slowest of an open session's {len(s.commits)} commits took {stall:.1f} s": stall > 5,
