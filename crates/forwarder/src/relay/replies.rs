@@ -46,6 +46,11 @@ impl Replies {
         Self { buffer: bytes.into(), ..Self::default() }
     }
 
+    /// How many `ReadyForQuery`s have been scanned.
+    pub fn answered(&self) -> u64 {
+        self.answered
+    }
+
     /// To append to, unless too much is waiting. Call [`Self::scan`] afterwards.
     pub fn room(&mut self) -> Option<&mut BytesMut> {
         (self.buffer.len() < BYTES_MAX).then_some(&mut self.buffer)
