@@ -41,7 +41,7 @@ pub async fn possible_gain(
     // Newer versions replace about their own weight, and are taken to be spread evenly.
     let (from, to) = (last.upto.max(input.span().after), readers.reach());
     let layers = input.runs.iter().flat_map(|run| &run.layers);
-    let end = layers.map(|layer| layer.record.newest).fold(input.span().upto.max(to), Lsn::max);
+    let end = layers.map(|layer| layer.record.newest).fold(input.complete_upto(), Lsn::max);
     let share = to.since(from) as f64 / end.since(from).max(1) as f64;
     let replaced = (total.saturating_sub(surveyed) as f64 * share).ceil() as u64;
     match erased_bytes(core, &input.runs, keys, from, to).await {
@@ -59,8 +59,7 @@ async fn erased_bytes(
     from: Lsn,
     to: Lsn,
 ) -> Result<u64> {
-    let folded_upto = core.snapshot().folded_upto;
-    let newer = &runs[runs.partition_point(|run| run.upto.max(folded_upto) <= from)..];
+    let newer = &runs[runs.iter().take_while(|run| run.holds_upto <= from).count()..];
     let erasures = erasures_in(core, newer, keys).await?;
     let new = erasures.into_iter().filter(|it| from < it.position && it.position <= to);
     let erased = KeySet::default().union(new.map(|erasure| erasure.range()));

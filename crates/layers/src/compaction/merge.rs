@@ -143,7 +143,7 @@ impl Owner {
         });
         let mut end = Key::MAX;
         if let Some(last) = last.filter(|it| it + 1 < rewritten.len())
-            && self.may_fold(input.span()).await
+            && self.may_fold(input).await
         {
             end = *rewritten[last].end();
             rewritten.truncate(last + 1);
@@ -154,10 +154,10 @@ impl Owner {
 
     /// Unconfirmed runs may have to be ingested again, one after another, so none is merged in part.
     /// Ingest waits for merges, so if the catalog is silent such a merge is made in one piece.
-    async fn may_fold(&self, span: Span) -> bool {
-        let confirmed = self.confirmed_upto().max(self.core.snapshot().folded_upto);
+    async fn may_fold(&self, input: &Claimed) -> bool {
+        let confirmed = self.confirmed_upto().max(SortedRun::folded_upto(&input.runs));
         self.core.shared.cluster_version() >= ClusterVersion::LARGE_TENANTS
-            && (span.upto <= confirmed || self.publish().await.is_ok())
+            && (input.complete_upto() <= confirmed || self.publish().await.is_ok())
     }
 }
 

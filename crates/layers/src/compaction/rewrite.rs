@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use silt_base::Result;
+use silt_base::{Lsn, Result};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::background::{Turn, blocking};
@@ -36,7 +36,16 @@ impl Claimed {
 
     /// The positions that the runs cover.
     pub fn span(&self) -> Span {
-        Span { after: self.runs[0].after, upto: self.runs[self.runs.len() - 1].upto }
+        Span { after: self.runs[0].after, upto: self.complete_upto() }
+    }
+
+    /// Up to here, a read finds nothing in the runs after these.
+    pub fn complete_upto(&self) -> Lsn {
+        self.runs[self.runs.len() - 1].complete_upto
+    }
+
+    pub fn holds_upto(&self) -> Lsn {
+        self.runs.iter().map(|run| run.holds_upto).fold(Lsn::ZERO, Lsn::max)
     }
 }
 

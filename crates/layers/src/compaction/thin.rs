@@ -7,13 +7,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use silt_base::{Key, KeyRange, Lsn, Result, Retention};
+use silt_base::{Key, KeyRange, Lsn, Result, planted};
 
 use super::cursor::Merged;
+use super::rewrite::Claimed;
 use crate::erasures::{Erasure, Erasures};
 use crate::format::{Survey, raw_size};
 use crate::sorted_run::SortedRun;
-use crate::timeline::Core;
+use crate::timeline::{Core, Snapshot};
 use crate::version::{Entry, Kind};
 
 /// Deltas that weigh less are not worth replaying, unless the value is known to be smaller.
@@ -21,7 +22,10 @@ const REPLAY_BYTES_MIN: u64 = 2 << 10;
 /// Only a chain that could not be replayed grows this long. It is passed on as it is.
 const SPAN_VERSIONS_MAX: usize = 1 << 10;
 
-/// The positions at which some runs can be read.
+/// The positions at which some claimed runs can be read.
+///
+/// Invariant: no point lies beyond `complete_upto`. A value there could take in records of later runs,
+/// which would then be replayed on it again.
 pub struct Readers {
     /// Ascending.
     pub points: Vec<Lsn>,
@@ -29,21 +33,26 @@ pub struct Readers {
     pub has_horizon: bool,
     /// Nothing after this is read, whatever the horizon.
     last_kept: Lsn,
-    /// Where the runs end.
-    pub upto: Lsn,
+    complete_upto: Lsn,
 }
 
 impl Readers {
-    /// For runs that end at `upto`. Whatever is kept beyond that needs the state at `upto`.
-    pub fn new(kept: &Retention, last_kept: Option<Lsn>, upto: Lsn) -> Self {
-        let has_horizon = kept.horizon != Lsn::MAX || kept.points.last() > Some(&upto);
+    /// Whatever is kept beyond where `input` is complete needs the state there, and all that follows.
+    pub fn of(input: &Claimed, snapshot: &Snapshot) -> Self {
+        let Snapshot { kept, last_kept, .. } = snapshot;
+        let complete_upto = match planted::is_on("cleanup-reads-past-its-runs") {
+            true => snapshot.stored_upto,
+            false => input.complete_upto(),
+        };
+        let has_horizon = kept.horizon != Lsn::MAX || kept.points.last() > Some(&complete_upto);
         let mut points = kept.points.clone();
         if has_horizon {
-            let horizon = kept.horizon.min(upto);
+            let horizon = kept.horizon.min(complete_upto);
             points.retain(|point| *point < horizon);
             points.push(horizon);
         }
-        Self { points, has_horizon, last_kept: last_kept.unwrap_or(Lsn::MAX), upto }
+        assert!(points.iter().all(|point| *point <= complete_upto));
+        Self { points, has_horizon, last_kept: last_kept.unwrap_or(Lsn::MAX), complete_upto }
     }
 
     /// Whether `position`, which is after every point, is kept.
@@ -53,7 +62,7 @@ impl Readers {
 
     /// The position up to which versions can be dropped.
     pub fn reach(&self) -> Lsn {
-        self.points.last().copied().filter(|_| self.has_horizon).unwrap_or(self.upto)
+        self.points.last().copied().filter(|_| self.has_horizon).unwrap_or(self.complete_upto)
     }
 
     /// Whether all that `run` holds of `key` was erased before any reader could see it.
@@ -173,7 +182,10 @@ impl<'a> Thinned<'a> {
         let (base, deltas) = match chain[0].kind {
             Kind::Image => (Some(chain[0].bytes.clone()), &chain[1..]),
             Kind::Seed => (None, chain),
-            Kind::Delta => return Box::pin(self.core.rebuild(key, point)).await.ok()?,
+            Kind::Delta => {
+                let version = chain.last()?.position;
+                return Box::pin(self.core.rebuild(key, version, point)).await.ok()?;
+            }
         };
         let records: Vec<_> = deltas.iter().map(|it| (it.position, it.bytes.clone())).collect();
         self.core.shared.replay.replay(key, base, &records).ok()

@@ -35,7 +35,7 @@ impl Owner {
             snapshot.stored.iter().flat_map(|run| run.layers.iter().map(move |it| (run, it)));
         let touched = layers.filter(|(_, layer)| erased.overlaps(&layer.record.keys()));
         let shares = Vec::from_iter(touched.map(|(run, layer)| async move {
-            let alone = SortedRun::new(run.after, run.upto, vec![layer.clone()]);
+            let alone = run.with_only(layer.clone());
             (share_of(image, &alone, layer, erased).await, alone)
         }));
         let mut shares = stream::iter(shares).buffered(DIRECTORIES_AT_ONCE);

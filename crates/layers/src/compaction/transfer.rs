@@ -2,7 +2,7 @@
 //! keys out of the others.
 //!
 //! So each key's versions stay in order from run to run, though the oldest may then hold some beyond
-//! its own end. A layer that reaches out of those keys is written again without them. All other
+//! where it is complete. A layer that reaches out of those keys is written again without them. All other
 //! layers stay as they are.
 
 use std::sync::Arc;
@@ -48,18 +48,17 @@ impl Owner {
         kept[0].extend(layers);
 
         // A run that is left empty hands its stretch of positions to the one before.
-        let (mut runs, mut upto) = (Vec::new(), input.span().upto);
-        for (run, mut layers) in input.runs.iter().zip(kept).rev() {
+        let (mut runs, mut upto) = (Vec::new(), input.complete_upto());
+        for (number, (run, mut layers)) in input.runs.iter().zip(kept).enumerate().rev() {
             if !layers.is_empty() {
                 layers.sort_by_key(|layer| (layer.record.first, layer.record.resumes_at));
-                runs.insert(0, SortedRun::new(run.after, upto, layers));
+                let holds_upto = if number == 0 { input.holds_upto() } else { run.holds_upto };
+                let holds_upto = holds_upto.max(upto);
+                runs.insert(0, SortedRun::with_bounds(run.after, upto, holds_upto, layers));
                 upto = run.after;
             }
         }
         self.update(|snapshot| {
-            if runs.len() > 1 {
-                snapshot.folded_upto = snapshot.folded_upto.max(input.span().upto);
-            }
             input.replace(&mut snapshot.stored, runs);
         })
     }
@@ -83,7 +82,7 @@ fn sort_out(input: &Claimed, left: &KeySet) -> (Vec<Vec<Arc<Layer>>>, Vec<Remain
 
 impl Remainder {
     async fn copy(self, owner: Owner, run: Arc<SortedRun>) -> Result<Uploads> {
-        let alone = [SortedRun::new(run.after, run.upto, vec![self.layer])];
+        let alone = [run.with_only(self.layer)];
         let mut uploads = owner.uploads();
         let copy = async {
             let erasures = erasures_in(&owner.core, &alone, &self.keys).await?;

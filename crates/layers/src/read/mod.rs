@@ -13,7 +13,7 @@ mod walk;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use silt_base::{Error, Key, Lsn, Result};
+use silt_base::{Error, Key, Lsn, Result, planted};
 
 use self::chain::{Chain, Purpose};
 use self::parts::{Parts, Stop};
@@ -84,10 +84,18 @@ impl Core {
         Ok(answers.into_iter().flatten().collect())
     }
 
-    /// The value at a position that the caller knows to be whole, even if no read may ask for it.
-    pub async fn rebuild(self: &Arc<Self>, key: Key, at: Lsn) -> Result<Option<Bytes>> {
-        let chain = self.collect(key, at, Purpose::Rebuild).await?;
-        Ok(chain.replay(&self.shared)?.value)
+    /// The image to store for the version at `version`, or `None` if a read at `at` finds another.
+    ///
+    /// The caller knows `at` to be whole, even if no read may ask for it.
+    pub async fn rebuild(
+        self: &Arc<Self>,
+        key: Key,
+        version: Lsn,
+        at: Lsn,
+    ) -> Result<Option<Bytes>> {
+        let read = self.collect(key, at, Purpose::Rebuild).await?.replay(&self.shared)?;
+        let is_meant = read.version == version || planted::is_on("cleanup-reads-past-its-runs");
+        Ok(read.value.filter(|_| is_meant))
     }
 
     /// The version of a key at such a position, and at least the records that reading it replays.

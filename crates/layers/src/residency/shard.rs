@@ -13,6 +13,7 @@ use super::admission::Place;
 use super::portion::{Kept, Portion, Size};
 use crate::background::Chore;
 use crate::format::LayerId;
+use crate::format::Manifest;
 use crate::sorted_run::SortedRun;
 use crate::storage::{Chunks, Home, Layer, ManifestName};
 
@@ -38,9 +39,8 @@ impl Listing {
     /// What the newest manifest lists, if there is one.
     pub async fn newest(objects: &Objects, home: Home) -> Result<Self> {
         let (name, manifest) = home.newest_manifest(objects, None).await?.unzip();
-        let runs = manifest.unwrap_or_default().runs.into_iter();
-        let runs = Vec::from_iter(runs.map(|run| SortedRun::from_record(home, run)));
-        Ok(Self::new(&runs, name, false))
+        let Manifest { runs, folded_upto, .. } = manifest.unwrap_or_default();
+        Ok(Self::new(&SortedRun::from_records(home, runs, folded_upto), name, false))
     }
 
     /// The newest run's first.

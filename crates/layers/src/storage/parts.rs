@@ -59,7 +59,7 @@ impl Home {
             let run = manifest.runs.get_mut(number).ok_or_else(misfit)?;
             run.layers = match part {
                 Some(mut part) => part.runs.pop().ok_or_else(misfit)?.layers,
-                None => vec![self.lost_layer(name)],
+                None => vec![self.lost_layer(name, run.upto.max(manifest.folded_upto))],
             };
         }
         Ok(manifest)
@@ -76,7 +76,7 @@ impl Home {
     }
 
     /// It may say something about every key, and no object has its name.
-    fn lost_layer(self, PartName { owner_epoch, id }: PartName) -> LayerRecord {
+    fn lost_layer(self, PartName { owner_epoch, id }: PartName, newest: Lsn) -> LayerRecord {
         let Self::Timeline(name) = self else { unreachable!("an image has no deposed owner") };
         LayerRecord {
             id,
@@ -85,7 +85,7 @@ impl Home {
             first: Key::MIN,
             last: Key::MAX,
             resumes_at: Lsn::ZERO,
-            newest: Lsn::MAX,
+            newest,
             has_erasures: true,
             raw_bytes: 1,
             directory: Extent { offset: 0, length: 1, checksum: 0 },

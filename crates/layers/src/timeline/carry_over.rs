@@ -89,14 +89,16 @@ impl Core {
 fn doubt_beyond(current: &mut Snapshot, position: Lsn) {
     let end = current.unconfirmed.first().map_or(current.stored_upto, |run| run.after);
     // Below its horizon a run lacks some changes, and folded runs are out of order.
-    if end <= position || current.kept.horizon.max(current.folded_upto) > position {
+    let in_order_from = current.kept.horizon.max(SortedRun::folded_upto(&current.stored));
+    if end <= position || in_order_from > position {
         return;
     }
     let (mut runs, mut after) = (Vec::new(), position);
-    for run in current.stored.iter().filter(|run| run.upto > position && run.after < end) {
+    for run in current.stored.iter().filter(|run| run.complete_upto > position && run.after < end) {
         let held = run.layers.iter().map(|layer| Layer::held(layer.home, layer.record.clone()));
-        let upto = run.upto.min(end);
-        runs.push(SortedRun::new(std::mem::replace(&mut after, upto), upto, held.collect()));
+        let upto = run.complete_upto.min(end);
+        runs.push(SortedRun::with_bounds(after, upto, run.holds_upto, held.collect()));
+        after = upto;
     }
     runs.extend((after < end).then(|| SortedRun::new(after, end, Vec::new())));
     current.unconfirmed.splice(..0, runs);
@@ -138,7 +140,7 @@ impl Successor<'_> {
             return Ok(());
         }
         for run in current.unconfirmed.iter().chain(&current.spilled) {
-            self.take_run(run.clone(), run.upto).await?;
+            self.take_run(run.clone(), run.complete_upto).await?;
         }
         for memtable in current.frozen.iter().chain([&current.open]) {
             let end = memtable.ingested();
@@ -151,8 +153,8 @@ impl Successor<'_> {
     async fn take_run(&mut self, run: Arc<SortedRun>, end: Lsn) -> Result<()> {
         let memtables = run.raw_bytes() / self.core.shared.tuning.memtable_bytes as u64 + 1;
         let stretches = memtables.min(STRETCHES_MAX);
-        let length = run.upto.since(run.after).div_ceil(stretches);
-        let limits = (1..=stretches).map(|count| run.upto.min(run.after + count * length));
+        let length = run.complete_upto.since(run.after).div_ceil(stretches);
+        let limits = (1..=stretches).map(|count| run.complete_upto.min(run.after + count * length));
         let mut limits = Vec::from_iter(limits.rev());
         let mut after = self.next.open.after.max(run.after);
         while let Some(limit) = limits.pop() {
@@ -163,8 +165,11 @@ impl Successor<'_> {
                 let part = SortedRun::new(after, limit, self.copy(&run, after..limit).await?);
                 // A large record is in a part of each size, and the disk must not hold them all.
                 if part.raw_bytes() > run.raw_bytes() / 2 {
-                    let rest =
-                        SortedRun::new(limit, run.upto, self.copy(&run, limit..run.upto).await?);
+                    let rest = SortedRun::new(
+                        limit,
+                        run.complete_upto,
+                        self.copy(&run, limit..run.complete_upto).await?,
+                    );
                     drop(run);
                     self.take_part(part, end).await?;
                     return self.take_part(rest, end).await;

@@ -59,11 +59,15 @@ impl Parts {
             manifest.parts.push(PartRecord { name, run });
         };
         for (number, run) in snapshot.stored.iter().enumerate() {
-            if run.layers.len() < layers_min || run.upto > confirmed_upto {
+            if run.layers.len() < layers_min || run.complete_upto > confirmed_upto {
                 manifest.runs.push(run.to_record());
                 continue;
             }
-            manifest.runs.push(RunRecord { after: run.after, upto: run.upto, layers: Vec::new() });
+            manifest.runs.push(RunRecord {
+                after: run.after,
+                upto: run.complete_upto,
+                layers: Vec::new(),
+            });
             let contents = || Manifest { runs: vec![run.to_record()], ..Manifest::default() };
             set_apart(run.clone(), Some(number), &contents);
         }

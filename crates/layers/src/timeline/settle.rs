@@ -121,7 +121,7 @@ impl Core {
             LookUp::Rebuild(keys) => {
                 let this = &self;
                 let rebuild = |(key, position)| async move {
-                    let image = this.unless_damaged(this.rebuild(key, position).await)?;
+                    let image = this.unless_damaged(this.rebuild(key, position, position).await)?;
                     Ok((key, Answer::Image(image.flatten())))
                 };
                 try_join_all(keys.into_iter().map(rebuild)).await

@@ -14,7 +14,7 @@ use crate::store::Shared;
 /// Invariants: `stored`, `spilled`, `frozen` and `open`, each oldest first, cover the positions
 /// after the timeline's start in that order and without overlap. They hold all that a read at any
 /// position in `kept` needs, so a read that checks its position against the snapshot that it walks
-/// cannot race with cleanup. Up to `folded_upto`, the order of stored runs holds only key by key.
+/// cannot race with cleanup. Behind a folded run, the order of stored runs holds only key by key.
 #[derive(Clone)]
 pub struct Snapshot {
     /// Runs in object storage: those of `manifest`, and an owner's work since.
@@ -32,9 +32,8 @@ pub struct Snapshot {
     pub open: Arc<Memtable>,
     /// Only shrinks, while the stored runs descend from one manifest.
     pub kept: Arc<Retention>,
-    /// These five are as in [`Manifest`].
+    /// These four are as in [`Manifest`].
     pub surveys: Arc<Surveys>,
-    pub folded_upto: Lsn,
     pub freed: Arc<KeySet>,
     pub last_kept: Option<Lsn>,
     pub merging: Vec<Span>,
@@ -62,11 +61,7 @@ impl Snapshot {
             )));
         }
         Ok(Self {
-            stored: manifest
-                .runs
-                .into_iter()
-                .map(|run| SortedRun::from_record(home, run))
-                .collect(),
+            stored: SortedRun::from_records(home, manifest.runs, manifest.folded_upto),
             stored_upto: manifest.position,
             published_upto: manifest.position,
             unconfirmed: Vec::new(),
@@ -75,7 +70,6 @@ impl Snapshot {
             open: Arc::new(Memtable::new(manifest.position, shared.unflushed.empty_charge())),
             kept: Arc::new(manifest.kept),
             surveys: Arc::new(manifest.surveys),
-            folded_upto: manifest.folded_upto,
             freed: Arc::new(manifest.freed),
             last_kept: manifest.last_kept,
             merging: manifest.merging,
@@ -98,7 +92,7 @@ impl Snapshot {
             start,
             position: self.stored_upto,
             kept: Retention::clone(&self.kept),
-            folded_upto: self.folded_upto,
+            folded_upto: SortedRun::folded_upto(&self.stored),
             freed: KeySet::clone(&self.freed),
             last_kept: self.last_kept,
             merging: self.merging.clone(),
@@ -108,11 +102,13 @@ impl Snapshot {
 
     /// Panics if two parts overlap, since a read would then replay some records twice.
     pub fn assert_ordered(&self) {
-        let bounds = |run: &Arc<SortedRun>| [run.after, run.upto];
+        let bounds = |run: &Arc<SortedRun>| [run.after, run.complete_upto];
         let stored = self.stored.iter().flat_map(bounds).chain([self.stored_upto]);
         let spilled = self.spilled.iter().flat_map(bounds);
         let memtables = self.frozen.iter().chain([&self.open]).map(|memtable| memtable.after);
         assert!(stored.chain(spilled).chain(memtables).is_sorted(), "runs overlap");
+        let is_stored = |run: &Arc<SortedRun>| run.holds_upto <= self.stored_upto;
+        assert!(self.stored.iter().all(is_stored), "a stored run has what is not stored");
         assert!(self.published_upto <= self.stored_upto, "published what is not stored");
     }
 

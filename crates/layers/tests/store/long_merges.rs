@@ -156,9 +156,19 @@ async fn runs_that_are_not_confirmed_are_merged_whole_and_can_still_be_carried_o
     assert_eq!(reader.ingested(), ends[5]);
 }
 
-/// A cleanup claims only the runs that were stored when it began to wait for them.
 #[tokio::test(start_paused = true)]
 async fn a_cleanup_that_is_overtaken_by_later_runs_puts_none_of_their_records_in_an_image() {
+    overtake_a_cleanup(false).await;
+}
+
+/// No horizon lies beyond an upload here, just as in a cluster.
+#[tokio::test(start_paused = true)]
+async fn a_cleanup_whose_horizon_the_next_one_raises_puts_no_later_record_in_an_image() {
+    overtake_a_cleanup(true).await;
+}
+
+/// A cleanup claims only the runs that were stored when it began to wait for them.
+async fn overtake_a_cleanup(is_followed: bool) {
     const KEYS: u32 = 600;
     const STALL: Duration = Duration::from_secs(600);
     let world = World::with_image((0..KEYS).map(|it| (key(it), noise(0, PAGE_BYTES)))).await;
@@ -185,7 +195,8 @@ async fn a_cleanup_that_is_overtaken_by_later_runs_puts_none_of_their_records_in
     };
     upload_six_runs(2).await;
     let horizon = timeline.ingested() + 3 * u64::from(KEYS);
-    let retention = Retention { horizon, points: vec![] };
+    let retention = |horizon| Retention { horizon, points: vec![] };
+    let first = retention(if is_followed { timeline.ingested() } else { horizon });
     let overtake = async {
         // The merge has its turn after the cleanup's first section.
         while owner.cleanup_progress().done_bytes == 0 {
@@ -195,8 +206,11 @@ async fn a_cleanup_that_is_overtaken_by_later_runs_puts_none_of_their_records_in
         quiesce().await;
         node.link.faults.lock().next_put_stalls = None;
         upload_six_runs(1).await;
+        if is_followed {
+            owner.clean(&retention(horizon)).await.unwrap();
+        }
     };
-    tokio::join!(owner.clean(&retention), overtake).0.unwrap();
+    tokio::join!(owner.clean(&first), overtake).0.unwrap();
 
     let (reader, keys) = (world.node().root(name(1)).await, Vec::from_iter((0..KEYS).map(key)));
     let read = reader.get_many(&keys, timeline.ingested()).await.unwrap();
