@@ -41,7 +41,7 @@ releases!(
     from_version_6: "version-6",
     from_0a3459b5: "0a3459b5",
     from_version_7: "version-7",
-    from_version_8: "version-8",
+    from_b6066dac: "b6066dac",
 );
 
 #[test]
