@@ -297,6 +297,16 @@ async fn a_reads_last_attempt_outlasts_a_change_of_leader() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leader_that_is_slow_but_never_silent_hands_over() {
+    check_hand_over(Duration::from_millis(5)).await;
+}
+
+/// Whatever is asked right after one of its answers finds it still running.
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_one_that_is_quick_between_its_stalls() {
+    check_hand_over(Duration::from_millis(40)).await;
+}
+
+async fn check_hand_over(between_stalls: Duration) {
     let members = start().await;
     let catalog = open(&members).await;
     put(&catalog, "row", "before").await;
@@ -307,7 +317,7 @@ async fn a_leader_that_is_slow_but_never_silent_hands_over() {
             send_signal(pid, Signal::STOP);
             std::thread::sleep(Duration::from_millis(150));
             send_signal(pid, Signal::CONT);
-            std::thread::sleep(Duration::from_millis(5));
+            std::thread::sleep(between_stalls);
         }
     });
     let watcher = catalog.clone();

@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::member::{Member, Query};
 use super::members::Members;
 
+/// The mean time between two reads that look whether anything is slow.
 const INTERVAL: Duration = Duration::from_millis(250);
 /// A fork waits for the catalog up to ten times in series.
 const SLOW_FROM: Duration = Duration::from_millis(50);
@@ -49,6 +50,12 @@ fn successor(members: &[Option<Times>]) -> Option<u64> {
     is_slow_beside(best.through_leader, farthest).then_some(best.id)
 }
 
+/// A member that stalls again and again is running whenever it has just answered. So a probe that
+/// follows an answer at once, or after a fixed time, can miss every stall.
+async fn pause_at_random(longest: Duration) {
+    sleep(longest.mul_f64(rand::random())).await;
+}
+
 async fn time<T>(request: impl Future<Output = Result<T>>) -> (Duration, Option<T>) {
     let began = Instant::now();
     let answer = timeout(PROBE_TIMEOUT, request).await.ok().and_then(Result::ok);
@@ -70,7 +77,7 @@ impl Members {
     pub async fn avoid_slow_members(&self, probe: Query) {
         let (mut handed_over_at, mut pause) = (None::<Instant>, PAUSE_MIN);
         while self.can_confirm() {
-            sleep(INTERVAL).await;
+            pause_at_random(2 * INTERVAL).await;
             if time(self.read(probe.clone())).await.0 < SLOW_FROM {
                 continue;
             }
@@ -93,6 +100,7 @@ impl Members {
     async fn find_slow_leader(&self, probe: &Query) -> Option<(&Member, u64)> {
         let mut found = None;
         for _ in 0..ROUNDS {
+            pause_at_random(INTERVAL).await;
             let times = join_all(self.all.iter().map(|it| measure(it, probe))).await;
             let best = times.iter().flatten().map(|it| it.through_leader).min()?;
             let is_slow = |it: Times| is_slow_beside(it.through_leader, best);
