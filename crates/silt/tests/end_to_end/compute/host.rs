@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use rustix::process::geteuid;
-use silt_testkit::{Cluster, Signal, run, send_signal, until};
+use silt_testkit::{Cluster, Session, Signal, run, send_signal, until};
 use tokio::process::Command;
 
 use super::{NICENESS, STATE, compute_of, family, status_field};
