@@ -97,11 +97,6 @@ impl Health {
         self.tracker.lock().record(check, Ok(()));
     }
 
-    /// Whether some peer answers its pings promptly.
-    pub fn reaches_any_peer(&self) -> bool {
-        self.tracker.lock().passing().any(|check| matches!(check, Check::Peer(_)))
-    }
-
     /// Whether its own disk, journal and catalog work. Peers and object storage do not count, since their
     /// failure is seldom this node's.
     pub fn is_sound(&self) -> bool {

@@ -166,13 +166,6 @@ impl Tracker {
         self.0.iter().filter_map(|(&check, record)| record.symptom(check))
     }
 
-    /// The checks that have no symptom.
-    pub fn passing(&self) -> impl Iterator<Item = Check> {
-        self.0
-            .iter()
-            .filter_map(|(&check, record)| record.symptom(check).is_none().then_some(check))
-    }
-
     pub fn since_success(&self, check: Check) -> Duration {
         self.0.get(&check).map_or(Duration::ZERO, |record| record.since_success)
     }
