@@ -21,8 +21,11 @@ Ingest always rebuilt at the version's own position. A copy of a database reads 
 
 Rebuilding at the chain's last position, and not at the reader's, would have been simpler. But that position is not kept, so an import that has freed layers refuses it, and such chains would never shrink.
 
-**Cost.** None that we know of. A run that is loaded from a manifest counts as folded as far as any is, as before.
+**Data that is damaged already** is [read round, and named by `silt scrub`](../premature-images.md).
+
+**Cost.** Each compute host starts once with an empty cache. A run that is loaded from a manifest counts as folded as far as any is, as before.
 
 **Tests.** `a_cleanup_whose_horizon_the_next_one_raises_puts_no_later_record_in_an_image` stalls the merge that a cleanup waits for, uploads six runs meanwhile, and starts a second cleanup.
 `a_cleanup_that_is_overtaken_by_later_runs_puts_none_of_their_records_in_an_image` has the late horizon from the start. Both fail if the readers go on to the horizon.
 A first version stalled a put at fixed times, always hit the cleanup's own, and passed without the fix.
+The tests in `crates/pageserver/src/scrubs/tests.rs` use two pages' versions as a cluster of `b6066dac` stored them.

@@ -25,6 +25,16 @@ pub enum Change {
     Erase(KeyRange),
 }
 
+/// What a value says of the records that it has taken in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// That of the last record which stamped it. A value that no record here has made can have any.
+    pub position: Lsn,
+    /// Whether records name the value's entries by their rank, so that one entry too many changes
+    /// what all later records mean.
+    pub is_ordered: bool,
+}
+
 /// Turns a chain of versions into a value. It is pure, and fails rather than panics on bad input.
 pub trait Replay: Send + Sync + 'static {
     /// Applies `records`, oldest first, to `base`. There is no base if the first record is a
@@ -34,6 +44,12 @@ pub trait Replay: Send + Sync + 'static {
     /// If `value` may come of versions that an earlier release did not make of the same log: the
     /// position and the value of that release's last version. A stored delta may follow that one.
     fn as_of_earlier_release(&self, _key: Key, _value: &[u8]) -> Option<(Lsn, Bytes)> {
+        None
+    }
+
+    /// `None` if the values of `key` have no stamp. Replaying a value's last records again must not
+    /// change what it means, unless one of them has stamped it.
+    fn stamp(&self, _key: Key, _value: &[u8]) -> Option<Stamp> {
         None
     }
 }

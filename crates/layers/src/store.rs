@@ -12,7 +12,6 @@ use silt_objects::{Hedge, Objects};
 use crate::background::{Budget, Threads, Turns};
 use crate::metrics::METRICS;
 use crate::residency::{Listing, Residency, ResidencyTotals, ShardResidency, Use};
-use crate::scrub::{Scrub, scrub_newest};
 use crate::storage::{Cache, Home, Spill, layers_of};
 use crate::timeline::{Core, OwnerEpochs, Writers};
 use crate::{Image, Options, Origin, Timeline, TimelineName, Tuning};
@@ -129,11 +128,6 @@ impl Store {
         log_suffices: impl Future<Output = bool>,
     ) -> Result<Timeline> {
         Timeline::open(self.0.clone(), name, origin, log_suffices).await
-    }
-
-    /// As [`crate::scrub_timeline`], but in turns with this store's other work.
-    pub async fn scrub(&self, name: TimelineName) -> Result<Scrub> {
-        scrub_newest(&self.0.objects, Home::Timeline(name), Some(&self.0)).await
     }
 
     /// The size of the disk cache's file and of the spilled layers.

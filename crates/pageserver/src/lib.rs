@@ -27,6 +27,7 @@ mod ownership;
 mod profiles;
 mod reads;
 mod restores;
+mod scrubs;
 mod service;
 mod tenants;
 

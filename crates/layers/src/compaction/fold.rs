@@ -25,8 +25,6 @@ pub struct Fold {
     pub owner: Owner,
     pub input: Claimed,
     pub readers: Readers,
-    /// Whether `input` is all the history, and not just a part.
-    pub is_whole: bool,
 }
 
 struct Piece {
@@ -63,7 +61,7 @@ impl Fold {
             return Ok(Piece { keys, survey, uploads: None });
         }
         let (core, runs, readers) = (&self.owner.core, &self.input.runs, &self.readers);
-        let needed = thin_erasures(core, erasures, readers, self.is_whole).await;
+        let needed = thin_erasures(core, erasures, readers).await;
         let mut uploads = self.owner.uploads();
         let mut output = Output::new(core, runs, needed, Destination::Objects(&mut uploads)).await;
         let is_garbage = |run: &SortedRun, key| readers.all_miss(run, key, erasures);

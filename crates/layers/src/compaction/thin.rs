@@ -13,6 +13,7 @@ use super::cursor::Merged;
 use super::rewrite::Claimed;
 use crate::erasures::{Erasure, Erasures};
 use crate::format::{Survey, raw_size};
+use crate::read::replay_once;
 use crate::sorted_run::SortedRun;
 use crate::timeline::{Core, Snapshot};
 use crate::version::{Entry, Kind};
@@ -34,11 +35,13 @@ pub struct Readers {
     /// Nothing after this is read, whatever the horizon.
     last_kept: Lsn,
     complete_upto: Lsn,
+    /// Whether the runs are all the history, and not just a part.
+    pub is_whole: bool,
 }
 
 impl Readers {
     /// Whatever is kept beyond where `input` is complete needs the state there, and all that follows.
-    pub fn of(input: &Claimed, snapshot: &Snapshot) -> Self {
+    pub fn of(input: &Claimed, is_whole: bool, snapshot: &Snapshot) -> Self {
         let Snapshot { kept, last_kept, .. } = snapshot;
         let complete_upto = match planted::is_on("cleanup-reads-past-its-runs") {
             true => snapshot.stored_upto,
@@ -52,7 +55,8 @@ impl Readers {
             points.push(horizon);
         }
         assert!(points.iter().all(|point| *point <= complete_upto));
-        Self { points, has_horizon, last_kept: last_kept.unwrap_or(Lsn::MAX), complete_upto }
+        let last_kept = last_kept.unwrap_or(Lsn::MAX);
+        Self { points, has_horizon, last_kept, complete_upto, is_whole }
     }
 
     /// Whether `position`, which is after every point, is kept.
@@ -166,7 +170,9 @@ impl<'a> Thinned<'a> {
     async fn shrink(&mut self, key: Key, point: Lsn, chain: &mut Vec<Entry>) {
         let known_size = self.known_size.filter(|(known, _)| *known == key);
         let worth_trying = size(chain) > known_size.map_or(REPLAY_BYTES_MIN, |(_, size)| size);
-        if !worth_trying || !(2..SPAN_VERSIONS_MAX).contains(&chain.len()) {
+        // A part of the history may end amid the records that a premature image has taken in.
+        let is_cut_off = !self.readers.is_whole && point == self.readers.complete_upto;
+        if !worth_trying || is_cut_off || !(2..SPAN_VERSIONS_MAX).contains(&chain.len()) {
             return;
         }
         let Some(image) = self.replay(key, point, chain).await else { return };
@@ -188,7 +194,7 @@ impl<'a> Thinned<'a> {
             }
         };
         let records: Vec<_> = deltas.iter().map(|it| (it.position, it.bytes.clone())).collect();
-        self.core.shared.replay.replay(key, base, &records).ok()
+        replay_once(&*self.core.shared.replay, key, base, &records).ok()
     }
 
     /// Charges a span to the last point before the key changes again.
@@ -207,12 +213,7 @@ pub fn size(entries: &[Entry]) -> u64 {
 /// The erasures that may still hide something: a range's last in each span, except in the first
 /// span, where all that they hid is dropped with them unless an ancestor has it. That holds only if
 /// the runs are the whole history: otherwise an older one may have it too.
-pub async fn thin_erasures(
-    core: &Core,
-    erasures: &Erasures,
-    readers: &Readers,
-    is_whole: bool,
-) -> Vec<Erasure> {
+pub async fn thin_erasures(core: &Core, erasures: &Erasures, readers: &Readers) -> Vec<Erasure> {
     let place = |erasure: &Erasure| (erasure.range(), readers.span_of(erasure.position));
     let (mut erasures, mut kept) = (erasures.sorted().into_iter().peekable(), Vec::new());
     while let Some(erasure) = erasures.next() {
@@ -220,7 +221,7 @@ pub async fn thin_erasures(
         let is_needed = match readers.points.get(span) {
             None => readers.keep_late(erasure.position),
             Some(_) if erasures.peek().map(place) == Some(place(&erasure)) => false,
-            Some(_) => span > 0 || !is_whole || may_inherit(core, erasure.range()).await,
+            Some(_) => span > 0 || !readers.is_whole || may_inherit(core, erasure.range()).await,
         };
         kept.extend(is_needed.then_some(erasure));
     }

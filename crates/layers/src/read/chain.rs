@@ -4,6 +4,7 @@ use bytes::Bytes;
 use silt_base::{Error, Key, Lsn, Result};
 
 use super::Read;
+use super::premature::{Premature, replay_once};
 use crate::storage::{Cache, Home, Reuse, VersionName};
 use crate::store::Shared;
 use crate::timeline::Core;
@@ -41,6 +42,8 @@ pub struct Chain {
     /// Newest first.
     records: Vec<(Lsn, Bytes)>,
     base: Option<Bytes>,
+    /// Whether `base` is from the image at the root, which no cleanup has made.
+    is_imported: bool,
 }
 
 impl Chain {
@@ -59,6 +62,7 @@ impl Chain {
             depth: 0,
             records: Vec::new(),
             base: None,
+            is_imported: false,
         }
     }
 
@@ -94,7 +98,9 @@ impl Chain {
         self.depth = self.depth.saturating_add(u8::from(kind != Kind::Image));
         match (self.purpose, kind) {
             (Purpose::Measure, _) => {}
-            (_, Kind::Image) => self.base = Some(value()),
+            (_, Kind::Image) => {
+                (self.base, self.is_imported) = (Some(value()), writer.parent.is_none());
+            }
             (_, Kind::Delta | Kind::Seed) => self.records.push((position, value())),
         }
         Ok(())
@@ -134,12 +140,23 @@ impl Chain {
         (self.newest, self.depth)
     }
 
+    /// `None` unless it ends in a premature image.
+    pub fn was_misread(mut self, shared: &Shared) -> Option<bool> {
+        self.records.reverse();
+        let image = self.base.filter(|_| !self.is_imported)?;
+        Some(Premature::find(&*shared.replay, self.key, &image, &self.records)?.was_misread())
+    }
+
     pub fn replay(self, shared: &Shared) -> Result<Read> {
         let Self { key, version, layers_visited, mut records, base, name, mismatch, .. } = self;
         let records_replayed = records.len() as u32;
         let replay = |base, mut records: Vec<_>| {
             records.reverse();
-            shared.replay.replay(key, base, &records).map_err(|error| {
+            let replayed = match self.is_imported {
+                true => shared.replay.replay(key, base, &records),
+                false => replay_once(&*shared.replay, key, base, &records),
+            };
+            replayed.map_err(|error| {
                 Error::damaged(format_args!("replay key {key} up to {version}: {error}"))
             })
         };

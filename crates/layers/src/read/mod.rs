@@ -7,6 +7,7 @@
 mod chain;
 mod changes;
 mod parts;
+mod premature;
 mod scan;
 mod walk;
 
@@ -17,6 +18,7 @@ use silt_base::{Error, Key, Lsn, Result, planted};
 
 use self::chain::{Chain, Purpose};
 use self::parts::{Parts, Stop};
+pub use self::premature::replay_once;
 use self::walk::Walk;
 use crate::storage::Reuse;
 use crate::timeline::{Core, Snapshot};
@@ -96,6 +98,11 @@ impl Core {
         let read = self.collect(key, at, Purpose::Rebuild).await?.replay(&self.shared)?;
         let is_meant = read.version == version || planted::is_on("cleanup-reads-past-its-runs");
         Ok(read.value.filter(|_| is_meant))
+    }
+
+    /// If the record at `stamp` is replayed on a [premature] image: whether that gave a wrong value.
+    pub async fn examine(self: &Arc<Self>, key: Key, stamp: Lsn) -> Result<Option<bool>> {
+        Ok(self.collect(key, stamp, Purpose::Rebuild).await?.was_misread(&self.shared))
     }
 
     /// The version of a key at such a position, and at least the records that reading it replays.

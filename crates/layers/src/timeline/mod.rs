@@ -39,6 +39,7 @@ pub use self::pressure::{Backlog, Writers};
 pub use self::snapshot::Snapshot;
 use crate::background::Chore;
 use crate::residency::LastManifest;
+use crate::scrub::{Scrub, scrub_newest};
 use crate::storage::{Home, Reuse};
 use crate::store::Shared;
 use crate::{Batch, Image, Read, TimelineName};
@@ -210,6 +211,11 @@ impl Timeline {
     /// This shard's first `limit` live keys in `range`, with their values.
     pub async fn scan(&self, range: KeyRange, at: Lsn, limit: usize) -> Result<Vec<(Key, Bytes)>> {
         self.core.scan(range, at, limit).await
+    }
+
+    /// As [`crate::scrub_timeline`], but in turns with the store's other work. It also finds premature images.
+    pub async fn scrub(&self) -> Result<Scrub> {
+        scrub_newest(&self.core.shared.objects, self.core.home, Some(&self.core)).await
     }
 
     /// Says that many reads are coming. From now on, layers of this timeline and its ancestors are

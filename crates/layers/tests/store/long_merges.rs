@@ -1,6 +1,6 @@
 //! A long merge is published in sections.
 
-use silt_base::{Change, Lsn, Retention, Value};
+use silt_base::{Change, Lsn, Retention, Value, planted};
 use silt_layers::{Batch, Owner, Timeline};
 use tokio::time::{Duration, sleep};
 
@@ -167,6 +167,14 @@ async fn a_cleanup_whose_horizon_the_next_one_raises_puts_no_later_record_in_an_
     overtake_a_cleanup(true).await;
 }
 
+#[test]
+#[should_panic(expected = "a page is wrong")]
+fn a_cleanup_that_reads_past_its_runs_is_caught() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_all().start_paused(true).build().unwrap();
+    planted::with("cleanup-reads-past-its-runs", || runtime.block_on(overtake_a_cleanup(true)));
+}
+
 /// A cleanup claims only the runs that were stored when it began to wait for them.
 async fn overtake_a_cleanup(is_followed: bool) {
     const KEYS: u32 = 600;
@@ -214,5 +222,6 @@ async fn overtake_a_cleanup(is_followed: bool) {
 
     let (reader, keys) = (world.node().root(name(1)).await, Vec::from_iter((0..KEYS).map(key)));
     let read = reader.get_many(&keys, timeline.ingested()).await.unwrap();
-    assert!(read.into_iter().map(|it| it.value).eq(values.into_iter().map(Some)));
+    let read = read.into_iter().map(|it| it.value);
+    assert!(read.eq(values.into_iter().map(Some)), "a page is wrong");
 }

@@ -121,3 +121,48 @@ fn a_catalog_page_that_an_earlier_release_copied_pruned_takes_the_records_of_the
     }
     assert_eq!(read(20_000, &[insert(4)]).unwrap_err().kind(), ErrorKind::Damaged);
 }
+
+/// [`Replay::stamp`] promises this, since nothing shows that such a page has had a record already.
+#[test]
+fn records_that_may_leave_no_stamp_can_be_replayed_twice() {
+    use crate::free_space::Edit as MapEdit;
+    use crate::slru::{Outcome, Patches};
+
+    let visibility = [
+        VisibilityEdit::Set { entry: 5, bits: 1 },
+        VisibilityEdit::Clear { entry: 5, bits: BOTH_BITS },
+        VisibilityEdit::Set { entry: 9, bits: BOTH_BITS },
+        VisibilityEdit::ClearFrom { entry: 7 },
+        VisibilityEdit::Set { entry: 5, bits: BOTH_BITS },
+    ];
+    let free_space = [
+        MapEdit::Set { slot: 5, value: 200 },
+        MapEdit::ClearFrom { slot: 3 },
+        MapEdit::Set { slot: 4, value: 9 },
+    ];
+    let status = (1..4).map(|number| {
+        let mut patches = Patches::default();
+        patches.set_outcome(number, Outcome::Committed);
+        patches.set_offset(1, number);
+        Vec::from_iter(patches.into_changes())
+    });
+    let status = status.flatten().map(|change| match change {
+        silt_base::Change::Write(_, value) => bytes_of(value),
+        silt_base::Change::Erase(_) => unreachable!("patches only write"),
+    });
+    let kinds: [(u8, Vec<Bytes>); 3] = [
+        (Key::STRIPED, visibility.map(|edit| delta_of([edit.into()])).into()),
+        (crate::key::FREE_SPACE, free_space.map(|edit| edit.encode().to_vec().into()).into()),
+        (crate::key::STATUS, status.collect()),
+    ];
+    for (kind, deltas) in kinds {
+        let key = Key { kind, ..Key::MIN };
+        let records = Vec::from_iter((1..).map(Lsn).zip(deltas));
+        let once = crate::Replayer.replay(key, None, &records).unwrap();
+        for first in 0..records.len() {
+            let twice = crate::Replayer.replay(key, Some(once.clone()), &records[first..]).unwrap();
+            let lsn_bytes = if kind == Key::STRIPED { size_of::<Lsn>() } else { 0 };
+            assert!(twice[lsn_bytes..] == once[lsn_bytes..], "kind {kind}, from record {first} on");
+        }
+    }
+}
