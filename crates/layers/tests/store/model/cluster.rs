@@ -1,6 +1,7 @@
 //! Drives several nodes as page servers would, and checks every answer against the model.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -8,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use silt_base::{Error, ErrorKind, Key, KeyRange, Lsn, Result, Shard};
 use silt_layers::{Backlog, Batch, Origin, Owner, Read, Timeline, TimelineName, Tuning};
 
+use super::Setting;
 use super::truth::Truth;
 use crate::support::{IMAGE, Node, World, name};
 
@@ -22,8 +24,7 @@ pub struct Cluster {
     pub random: ChaCha8Rng,
     pub shard: Shard,
     pub chain_max: u8,
-    /// Whether new servers have so little disk that drafts are uploaded, and readers overflow.
-    pub is_cramped: bool,
+    pub setting: Setting,
     pub servers: Vec<Server>,
     /// For each branch, the last server that a step had claim it.
     pub moved: HashMap<usize, usize>,
@@ -31,7 +32,7 @@ pub struct Cluster {
 
 pub struct Server {
     pub node: Node,
-    pub open: HashMap<usize, Timeline>,
+    pub open: BTreeMap<usize, Timeline>,
     spill_bytes: u64,
 }
 
@@ -60,8 +61,9 @@ impl Cluster {
                 part_layers: 0,
             };
             options.tuning.part_layers = options.tuning.merge_width - 1;
+            options.free_bytes = |_| Some(1 << 40);
             options.tuning.page_bytes = options.tuning.block_bytes / 20;
-            if self.is_cramped {
+            if self.setting == Setting::Cramped {
                 options.free_bytes = |_| Some(0);
                 options.tuning.memtable_bytes = pick(&[1, 5_000]);
                 options.spill_bytes = pick(&[60_000, 200_000]) as u64;
@@ -69,9 +71,9 @@ impl Cluster {
             spill_bytes = options.spill_bytes;
         });
         // A flush overflows on a blocked thread, and the simulated clock stands still for that.
-        let delays: &[u64] = if self.is_cramped { &[0] } else { &[0, 3, 20] };
+        let delays: &[u64] = if self.setting == Setting::Cramped { &[0] } else { &[0, 3, 20] };
         node.link.faults.lock().delay_max_ms = *delays.choose(random).unwrap();
-        Server { node, open: HashMap::new(), spill_bytes }
+        Server { node, open: BTreeMap::new(), spill_bytes }
     }
 
     /// Opens a branch, and ingests it up to `at` and its ancestors up to their forks.
@@ -92,7 +94,7 @@ impl Cluster {
             None => node.store.timeline(name, origin).await?,
         };
         open.insert(branch, timeline.clone());
-        if self.is_cramped {
+        if self.setting == Setting::Cramped {
             timeline.allow_overflow(self.random.random_bool(0.9));
         }
         if server > 0 {
@@ -169,7 +171,6 @@ impl Cluster {
         }
         let mut held = Vec::from_iter(open.keys().copied());
         held.retain(|it| open[it].backlog().spilled_bytes > 0 && self.place(*it) != server);
-        held.sort_unstable();
         for branch in held {
             let owner = self.place(branch);
             self.servers[owner].node.link.faults.lock().failure_chance /= 2.0;
@@ -216,7 +217,7 @@ impl Cluster {
         let range = bounds[0].min(bounds[1])..=bounds[0].max(bounds[1]);
         let limit = self.random.random_range(1..40);
         for attempt in 1..=ATTEMPTS_MAX {
-            if self.is_cramped && attempt.is_multiple_of(ATTEMPTS_PER_RELIEF) {
+            if self.setting == Setting::Cramped && attempt.is_multiple_of(ATTEMPTS_PER_RELIEF) {
                 self.relieve(server).await;
             }
             let Err(error) = self.try_check(server, branch, at, keys, &range, limit).await else {
@@ -230,6 +231,8 @@ impl Cluster {
                         "branch {branch} stays unreadable at {at}: {error}"
                     );
                     self.servers[server].node.link.faults.lock().failure_chance /= 2.0;
+                    // The paused clock waits for blocking threads, so a slow one uses up no attempts.
+                    tokio::time::sleep(Duration::from_millis(1)).await;
                 }
                 _ => panic!("reading branch {branch} at {at} failed: {error:?}"),
             }
