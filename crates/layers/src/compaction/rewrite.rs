@@ -91,12 +91,19 @@ impl<'a> Output<'a> {
             Box::pin(self.destination.store(self.core, layer, self.is_hot)).await?;
             // Flushes share the local turns, and must not wait for more than a layer.
             if matches!(self.destination, Destination::Spill(_)) {
-                self.turn = None;
-                self.turn = Some(self.destination.take_turn(self.core).await);
+                self.without_turn(async {}).await;
             }
         }
         self.writer.push(entry);
         Ok(())
+    }
+
+    /// Gives the turn back while it waits for `work`, which may need one, and then queues again.
+    pub async fn without_turn<T>(&mut self, work: impl Future<Output = T>) -> T {
+        self.turn = None;
+        let outcome = work.await;
+        self.turn = Some(self.destination.take_turn(self.core).await);
+        outcome
     }
 
     pub async fn finish(mut self) -> Result<()> {

@@ -135,6 +135,14 @@ impl Chain {
         self.base.is_some()
     }
 
+    /// Adds a delta that is newer than all versions of this complete chain.
+    pub fn followed_by(mut self, delta: (Lsn, Bytes)) -> Self {
+        self.version = delta.0;
+        self.records.insert(0, delta);
+        self.mismatch = self.mismatch.map(|(newer, expected)| (newer + 1, expected));
+        self
+    }
+
     /// The newest version's tag, and how many records a read of it replays.
     pub fn measurement(&self) -> (Option<Tag>, u8) {
         (self.newest, self.depth)

@@ -105,6 +105,17 @@ impl Core {
         Ok(self.collect(key, stamp, Purpose::Rebuild).await?.was_misread(&self.shared))
     }
 
+    /// The value that a `delta` which is not stored yet makes of the key at such a position.
+    pub async fn rebuild_with(
+        self: &Arc<Self>,
+        key: Key,
+        at: Lsn,
+        delta: (Lsn, Bytes),
+    ) -> Result<Option<Bytes>> {
+        let chain = self.collect(key, at, Purpose::Rebuild).await?;
+        Ok(chain.followed_by(delta).replay(&self.shared)?.value)
+    }
+
     /// The version of a key at such a position, and at least the records that reading it replays.
     pub async fn measure(self: &Arc<Self>, key: Key, at: Lsn) -> Result<(Option<Tag>, u8)> {
         Ok(self.collect(key, at, Purpose::Measure).await?.measurement())

@@ -36,13 +36,9 @@ impl Core {
         let chain_max = self.shared.tuning.chain_max;
         let was_weightless = snapshot.open.weight() == 0;
         let mut contents = snapshot.open.contents.write();
-        let mut changes = batch.changes_after(contents.written)?;
-        if snapshot.kept.horizon == Lsn::MAX {
-            // Nobody reads a deleted timeline beyond its last point, and cleanup may have dropped
-            // what later records apply to.
-            let last = snapshot.kept.points.last().copied().unwrap_or_default();
-            changes = &changes[..changes.partition_point(|(position, _)| *position <= last)];
-        }
+        let changes = batch.changes_after(contents.written)?;
+        let last = snapshot.last_needed();
+        let changes = &changes[..changes.partition_point(|(position, _)| *position <= last)];
         for some in changes.chunks(CHANGES_PER_LOCK) {
             for (position, change) in some {
                 if self.concerns(change) {
@@ -64,6 +60,17 @@ impl Core {
         match change {
             Change::Write(key, _) => self.shard().holds(*key),
             Change::Erase(_) => true,
+        }
+    }
+}
+
+impl Snapshot {
+    /// Nobody reads a deleted timeline beyond its last point, and cleanup may have dropped what later
+    /// records apply to.
+    pub(super) fn last_needed(&self) -> Lsn {
+        match self.kept.horizon {
+            Lsn::MAX => self.kept.points.last().copied().unwrap_or_default(),
+            _ => Lsn::MAX,
         }
     }
 }

@@ -17,10 +17,11 @@ use silt_base::{Change, Error, Lsn, Result, planted};
 use super::{Core, Ownership, Snapshot};
 use crate::Batch;
 use crate::compaction::{Destination, Merged, Output, erasures_of};
+use crate::erasures::Erasures;
 use crate::memtable::Memtable;
 use crate::sorted_run::SortedRun;
 use crate::storage::Layer;
-use crate::version::Entry;
+use crate::version::{Entry, Kind};
 
 /// A stretch is about one memtable's worth. One that has this many times more is divided.
 const STRETCH_EXCESS_MAX: usize = 4;
@@ -162,13 +163,14 @@ impl Successor<'_> {
                 continue;
             }
             if memtables > STRETCHES_MAX && limit > after + 1 {
-                let part = SortedRun::new(after, limit, self.copy(&run, after..limit).await?);
+                let part =
+                    SortedRun::new(after, limit, self.copy(&run, after..limit, false).await?);
                 // A large record is in a part of each size, and the disk must not hold them all.
                 if part.raw_bytes() > run.raw_bytes() / 2 {
                     let rest = SortedRun::new(
                         limit,
                         run.complete_upto,
-                        self.copy(&run, limit..run.complete_upto).await?,
+                        self.copy(&run, limit..run.complete_upto, false).await?,
                     );
                     drop(run);
                     self.take_part(part, end).await?;
@@ -243,25 +245,41 @@ impl Successor<'_> {
         Ok(())
     }
 
-    /// Copies the record at `position` to a run of its own. As in a draft, no chain is measured.
+    /// Copies the record at `position` to a run of its own.
     async fn take_large_record(&mut self, run: &Arc<SortedRun>, position: Lsn) -> Result<()> {
-        let layers = self.copy(run, Lsn(position.0 - 1)..position).await?;
+        let layers = self.copy(run, Lsn(position.0 - 1)..position, true).await?;
         self.next.spilled.push(SortedRun::new(self.next.open.after, position, layers));
         self.next.open = self.empty_after(position);
         Ok(())
     }
 
-    /// Spills what `run` has in `stretch`, without what it knows of chains.
-    async fn copy(&self, run: &Arc<SortedRun>, stretch: Range<Lsn>) -> Result<Vec<Arc<Layer>>> {
+    /// Spills what `run` has in `stretch`, without what it knows of chains. If that `is_next_record`,
+    /// it is not ingested again, so its chains are cut here.
+    async fn copy(
+        &self,
+        run: &Arc<SortedRun>,
+        stretch: Range<Lsn>,
+        is_next_record: bool,
+    ) -> Result<Vec<Arc<Layer>>> {
         let (twin, runs, mut layers) = (self.twin()?, std::slice::from_ref(run), Vec::new());
         let mut erasures = erasures_of(self.core, runs).await?;
         erasures.retain(|erasure| is_within(erasure.position, &stretch));
+        let erased = Erasures::from(erasures.clone());
         let mut output = Output::new(&twin, runs, erasures, Destination::Spill(&mut layers)).await;
         let mut entries = Merged::open(self.core, runs).await?;
-        while let Some(entry) = entries.next().await? {
-            if is_within(entry.position, &stretch) {
-                output.push(&Entry { follows: None, depth: entry.kind.depth(), ..entry }).await?;
+        while let Some(mut entry) = entries.next().await? {
+            let Entry { key, position, kind, .. } = entry;
+            if !is_within(position, &stretch) {
+                continue;
             }
+            if is_next_record && kind == Kind::Delta && erased.latest(key, position).is_none() {
+                let look_up =
+                    twin.image_in_place_of(key, self.next.open.after, (position, &entry.bytes));
+                if let Some(image) = output.without_turn(Box::pin(look_up)).await? {
+                    (entry.kind, entry.bytes) = (Kind::Image, image);
+                }
+            }
+            output.push(&Entry { follows: None, depth: entry.kind.depth(), ..entry }).await?;
         }
         output.finish().await?;
         Ok(layers)

@@ -29,6 +29,7 @@ const IDLE_TURN_MAX: Duration = Duration::from_secs(2);
 /// them, and dropping the draft drops them. After an error, start afresh.
 pub struct Draft {
     writer: RunWriter,
+    erasures: Erasures,
     /// The writes that it began with, by key, until the ascending ones pass them.
     waiting: VecDeque<(Key, Value)>,
     /// The key that was added last.
@@ -87,6 +88,7 @@ impl Draft {
                 core.shard(),
                 erasures.sorted(),
             ),
+            erasures,
             waiting: waiting.into(),
             last_key: None,
             layers: Layers { core, after, position, spilled: Vec::new(), uploads: None },
@@ -158,9 +160,18 @@ impl Draft {
     }
 
     async fn write(&mut self, key: Key, value: &Value) -> Result<()> {
-        let (kind, bytes) = Kind::split(value);
-        let (position, depth) = (self.layers.position, kind.depth());
-        let entry = Entry { key, position, kind, bytes, follows: None, depth };
+        let Layers { after, position, .. } = self.layers;
+        let (mut kind, mut bytes) = Kind::split(value);
+        let mut image = None;
+        if kind == Kind::Delta && self.erasures.latest(key, position).is_none() {
+            let core = self.layers.core.clone();
+            let look_up = core.image_in_place_of(key, after, (position, bytes));
+            image = Box::pin(self.wait_for(look_up)).await??;
+        }
+        if let Some(image) = &image {
+            (kind, bytes) = (Kind::Image, image);
+        }
+        let entry = Entry { key, position, kind, bytes, follows: None, depth: kind.depth() };
         self.take_turn().await;
         while let Some(layer) = self.writer.cut_before(&entry) {
             Box::pin(self.layers.keep(layer)).await?;

@@ -73,6 +73,42 @@ impl Core {
         Ok(())
     }
 
+    /// The same for one delta of a record that is too large for a memtable, and that does not erase
+    /// `key`: the image to store in its place, if its chain is full. `Conflict` unless the timeline
+    /// stays at `after`, where the record begins.
+    pub(super) async fn image_in_place_of(
+        self: &Arc<Self>,
+        key: Key,
+        after: Lsn,
+        (position, delta): (Lsn, &[u8]),
+    ) -> Result<Option<Bytes>> {
+        // Under this lock only a reload replaces the open memtable, and none comes back. So if it is
+        // the same afterwards, the look-ups have seen everything up to `after`.
+        let _appending = self.appending.lock().await;
+        let (open, is_needed) = {
+            let snapshot = self.snapshot();
+            (snapshot.open.clone(), position <= snapshot.last_needed())
+        };
+        let moved = || Error::conflict(format_args!("{} is not at {after}", self.home));
+        if open.ingested() != after {
+            return Err(moved());
+        }
+        let cut = async {
+            if !is_needed || self.measure_alone(key, after).await?.1 < self.shared.tuning.chain_max
+            {
+                return Ok(None);
+            }
+            self.rebuild_with(key, after, (position, Bytes::copy_from_slice(delta))).await
+        };
+        let image = cut.await;
+        if !Arc::ptr_eq(&open, &self.snapshot().open) {
+            return Err(moved());
+        }
+        let image = self.unless_damaged(image)?.flatten();
+        METRICS.chain_images.inc_by(u64::from(image.is_some()));
+        Ok(image)
+    }
+
     /// What clears the next obstacle of each of `keys`.
     fn look_ups_for(&self, memtable: &Memtable, keys: &[Key]) -> Vec<LookUp> {
         let (mut measured, mut rebuilt) = (Vec::new(), Vec::new());

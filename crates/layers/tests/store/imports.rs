@@ -100,3 +100,19 @@ async fn owners_that_free_side_by_side_or_die_at_any_step_lose_nothing_and_leave
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_position_that_a_sibling_has_freed_is_not_kept_on_any_shard() {
+    let world = imported(VERSION).await;
+    let of_shard = |number| TimelineName { shard: Shard { number, count: 2 }, ..name(1) };
+    let node = world.node();
+    let uncleaned = node.root(of_shard(1)).await;
+    let mut pages = (0..TABLES).filter(|table| table % 10 != 3).map(|table| page_of(table, 0).0);
+    let dropped = pages.find(|key| of_shard(1).shard.holds(*key)).unwrap();
+    append(&uncleaned, [Change::Erase(dropped..=dropped)]).await;
+    node.own(&uncleaned).await.upload().await.unwrap();
+    drop_tables(&node, of_shard(0)).await.1.free_image().await.unwrap();
+
+    let reader = world.node().root(of_shard(1)).await;
+    assert_eq!(reader.get(dropped, START).await.unwrap_err().kind(), ErrorKind::NotKept);
+}

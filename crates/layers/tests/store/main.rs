@@ -6,6 +6,7 @@ mod directories;
 mod erasures;
 mod history;
 mod imports;
+mod large_chains;
 mod large_records;
 mod large_tenants;
 mod last_copy;

@@ -1,0 +1,92 @@
+//! The deltas of records that are too large for a memtable keep to the bound on replay.
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use silt_base::{Change, ErrorKind, Lsn};
+use silt_layers::Timeline;
+
+use crate::damage::scribble;
+use crate::support::*;
+
+const CHAIN_MAX: u8 = 3;
+const RECORDS: u64 = 20;
+/// This record erases the key before it writes it, just when its chain is full.
+const ERASING: u64 = 12;
+
+fn node(world: &World, memtable_bytes: usize) -> Node {
+    world.node_with(0, |options| {
+        without_caches(options);
+        (options.tuning.chain_max, options.tuning.memtable_bytes) = (CHAIN_MAX, memtable_bytes);
+    })
+}
+
+/// Records are numbered from one.
+fn end_of(record: u64) -> Lsn {
+    START + 10 * record
+}
+
+fn write(record: u64) -> Change {
+    Change::Write(key(0), delta(record))
+}
+
+async fn ingest_as_drafts(timeline: &Timeline, records: impl Iterator<Item = u64>) {
+    for record in records {
+        let erasure = (record == ERASING).then(|| Change::Erase(key(0)..=key(0)));
+        let draft = timeline.draft(end_of(record - 1), end_of(record), erasure.as_slice());
+        let mut draft = draft.await.unwrap();
+        draft.add(&[write(record)]).await.unwrap();
+        draft.commit().await.unwrap();
+    }
+}
+
+async fn assert_right_and_short(timeline: &Timeline) {
+    let mut value: Option<Bytes> = None;
+    for record in 1..=RECORDS {
+        let before = value.filter(|_| record != ERASING);
+        value = Some(apply(key(0), before, end_of(record), &delta(record)));
+        let read = timeline.get(key(0), end_of(record)).await.unwrap();
+        assert_eq!(read.value, value, "after record {record}");
+        assert!(read.records_replayed <= CHAIN_MAX.into(), "{}", read.records_replayed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_draft_cuts_a_full_chain() {
+    let node = node(&World::new().await, 1 << 20);
+    let timeline = node.root(name(1)).await;
+    ingest_as_drafts(&timeline, 1..=RECORDS).await;
+    assert_right_and_short(&timeline).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_record_that_a_reload_carries_over_is_cut_against_the_new_manifest() {
+    let world = World::new().await;
+    // With such a memtable, every record is a large one.
+    let (owning, reading) = (node(&world, 1 << 20), node(&world, 1));
+    let (owned, reader) = (owning.root(name(1)).await, reading.root(name(1)).await);
+    // The reader has counted none of the chain that it is about to adopt.
+    append(&reader, [write(1), write(2)]).await;
+    append(&owned, [write(1), write(2)]).await;
+    owning.own(&owned).await.upload().await.unwrap();
+    ingest_as_drafts(&reader, 3..=RECORDS).await;
+
+    assert_eq!(reading.own(&reader).await.upload().await, Ok(end_of(RECORDS)));
+    assert_right_and_short(&node(&world, 1).root(name(1)).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_draft_makes_no_image_of_a_timeline_that_is_set_back_meanwhile() {
+    let node = node(&World::new().await, 1 << 20);
+    let timeline = node.root(name(1)).await;
+    let full = u64::from(CHAIN_MAX);
+    ingest_as_drafts(&timeline, 1..=full).await;
+    let mut draft = timeline.draft(end_of(full), end_of(full + 1), &[]).await.unwrap();
+    // The look-up will find that the local copies are damaged, and drop them.
+    scribble(node.directory.path(), &mut SeedableRng::seed_from_u64(0));
+    assert_eq!(draft.add(&[write(full + 1)]).await.unwrap_err().kind(), ErrorKind::Conflict);
+    drop(draft);
+
+    assert_eq!(timeline.ingested(), START);
+    ingest_as_drafts(&timeline, 1..=RECORDS).await;
+    assert_right_and_short(&timeline).await;
+}
