@@ -68,11 +68,18 @@ impl Cluster {
                 options.tuning.memtable_bytes = pick(&[1, 5_000]);
                 options.spill_bytes = pick(&[60_000, 200_000]) as u64;
             }
+            if self.setting == Setting::SlowPuts {
+                let tuning = &mut options.tuning;
+                (tuning.layer_bytes, tuning.section_layers) =
+                    (pick(&[1_000, 5_000]), pick(&[1, 4]));
+                tuning.merge_width = pick(&[2, 3]);
+            }
             spill_bytes = options.spill_bytes;
         });
         // A flush overflows on a blocked thread, and the simulated clock stands still for that.
         let delays: &[u64] = if self.setting == Setting::Cramped { &[0] } else { &[0, 3, 20] };
         node.link.faults.lock().delay_max_ms = *delays.choose(random).unwrap();
+        node.link.faults.lock().delay_min_ms = u64::from(self.setting == Setting::SlowPuts);
         Server { node, open: BTreeMap::new(), spill_bytes }
     }
 

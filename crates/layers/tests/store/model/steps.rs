@@ -16,7 +16,7 @@ use super::truth::Truth;
 use super::{Setting, tolerate};
 use crate::support::{IMAGE, START, VERSION, World, noise, quiesce};
 
-const SERVERS: usize = 3;
+pub const SERVERS: usize = 3;
 
 /// The first branch is the only one that forks from the image, as in a tenant that was imported.
 async fn clean(owner: Owner, branch: usize, retention: Retention) -> Result<()> {
@@ -38,11 +38,12 @@ impl Cluster {
         truth.fork(None, START);
         let tiny_layers = Tuning { block_bytes: 1, layer_bytes: 1, ..Tuning::default() };
         let objects = Arc::new(InMemory::new());
+        let chains_max = if setting == Setting::SlowPuts { [5, 64, 64] } else { [2, 5, 64] };
         let mut cluster = Self {
             world: World::tuned(objects, truth.image.clone(), version, tiny_layers).await,
             truth,
             shard: *[Shard::WHOLE, Shard { number: 0, count: 2 }].choose(&mut random).unwrap(),
-            chain_max: *[2, 5, 64].choose(&mut random).unwrap(),
+            chain_max: *chains_max.choose(&mut random).unwrap(),
             random,
             setting,
             servers: Vec::new(),
@@ -58,6 +59,9 @@ impl Cluster {
     }
 
     pub async fn step(&mut self) {
+        if self.setting == Setting::SlowPuts && self.random.random_bool(0.2) {
+            return self.overlap().await;
+        }
         let branch = self.pick_branch();
         // Each branch has a usual server, so that an owner lasts long enough to merge.
         let anyone = self.random.random_range(0..SERVERS);
@@ -81,7 +85,7 @@ impl Cluster {
         }
     }
 
-    fn pick_branch(&mut self) -> usize {
+    pub fn pick_branch(&mut self) -> usize {
         let read: Vec<_> =
             (0..self.truth.branches.len()).filter(|it| self.truth.is_read(*it)).collect();
         let busiest = &read[..read.len().min(2)];
@@ -94,7 +98,7 @@ impl Cluster {
         self.truth.keys[skewed as usize * 7 % self.truth.keys.len()]
     }
 
-    fn pick_kept(&mut self, branch: usize) -> Lsn {
+    pub fn pick_kept(&mut self, branch: usize) -> Lsn {
         let (kept, head) = (self.truth.retention(branch), self.truth.branches[branch].head());
         let mut choices = kept.points;
         if kept.horizon <= head {
@@ -107,7 +111,7 @@ impl Cluster {
         *choices.choose(&mut self.random).unwrap()
     }
 
-    fn write(&mut self, branch: usize) {
+    pub fn write(&mut self, branch: usize) {
         if self.truth.branches[branch].horizon == Lsn::MAX {
             return;
         }
@@ -131,7 +135,9 @@ impl Cluster {
     fn value(&mut self) -> Value {
         let length = *[0, 8, 8, 40, 40, 40, 300, 1500].choose(&mut self.random).unwrap();
         let bytes = noise(self.random.random(), length);
-        match self.random.random_range(0..40) {
+        // A later image would hide what an overlap has done wrong.
+        let one_in = if self.setting == Setting::SlowPuts { 400 } else { 40 };
+        match self.random.random_range(0..one_in) {
             0 => Value::Image(bytes),
             1 => Value::Seed(bytes),
             _ => Value::Delta(bytes),
@@ -166,12 +172,17 @@ impl Cluster {
         }
     }
 
-    /// Cleans in the background, so that the steps that follow race with it.
     async fn clean(&mut self, server: usize, branch: usize) {
+        let truth = &self.truth.branches[branch];
+        let horizon = Lsn(self.random.random_range(truth.start.0..=truth.head().0));
+        self.clean_upto(server, branch, horizon).await;
+    }
+
+    /// Cleans in the background, so that the steps that follow race with it.
+    pub async fn clean_upto(&mut self, server: usize, branch: usize, horizon: Lsn) {
         let stale = self.truth.retention(branch);
         let truth = &mut self.truth.branches[branch];
-        truth.horizon =
-            truth.horizon.max(Lsn(self.random.random_range(truth.start.0..=truth.head().0)));
+        truth.horizon = truth.horizon.max(horizon);
         let retention =
             if self.random.random_bool(0.1) { stale } else { self.truth.retention(branch) };
         match self.owner(server, branch).await {
