@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rand::SeedableRng;
-use silt_base::{Change, ErrorKind, Lsn};
+use silt_base::{Change, ErrorKind, Lsn, Value};
 use silt_layers::Timeline;
 
 use crate::damage::scribble;
@@ -64,8 +64,10 @@ async fn a_large_record_that_a_reload_carries_over_is_cut_against_the_new_manife
     // With such a memtable, every record is a large one.
     let (owning, reading) = (node(&world, 1 << 20), node(&world, 1));
     let (owned, reader) = (owning.root(name(1)).await, reading.root(name(1)).await);
-    // The reader has counted none of the chain that it is about to adopt.
-    append(&reader, [write(1), write(2)]).await;
+    // The reader has an image, as a cleanup leaves, where the manifest will have a chain.
+    let value =
+        (1..=2).fold(None, |before, it| Some(apply(key(0), before, end_of(it), &delta(it))));
+    append(&reader, [write(1), Change::Write(key(0), Value::Image(value.unwrap()))]).await;
     append(&owned, [write(1), write(2)]).await;
     owning.own(&owned).await.upload().await.unwrap();
     ingest_as_drafts(&reader, 3..=RECORDS).await;
