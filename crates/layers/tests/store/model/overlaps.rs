@@ -19,8 +19,8 @@ const STALL: Duration = Duration::from_secs(60);
 const WATCHED_MS: usize = 2000;
 
 impl Cluster {
-    /// Has one owner upload and clean again and again while its background work stalls, and then
-    /// reads all that it has made.
+    /// Has one owner upload and clean again and again while its background work stalls, and reads
+    /// all that it has made.
     pub async fn overlap(&mut self) {
         let (branch, keys) = (self.pick_branch(), self.truth.keys.clone());
         let server = branch % SERVERS;
@@ -37,14 +37,11 @@ impl Cluster {
             let horizon = self.pick_recent(branch);
             self.clean_upto(server, branch, horizon).await;
             self.stall_between_sections(server, branch).await;
-            sleep(STALL.mul_f64(self.random.random())).await;
+            sleep(STALL.mul_f64(self.random.random_range(0.0..0.8))).await;
             self.servers[server].node.link.faults.lock().next_put_stalls = None;
+            let (reader, at) = (self.random.random_range(0..SERVERS), self.pick_kept(branch));
+            self.check(reader, branch, at, &keys).await;
         }
-        if self.random.random_bool(0.8) {
-            sleep(STALL).await;
-        }
-        let (reader, at) = (self.random.random_range(0..SERVERS), self.pick_kept(branch));
-        self.check(reader, branch, at, &keys).await;
     }
 
     /// The first put after a cleanup's section is most often that of a merge which it must wait for.

@@ -122,7 +122,7 @@ impl Cluster {
             keys.dedup();
             let mut changes: Vec<_> =
                 keys.into_iter().map(|key| Change::Write(key, self.value())).collect();
-            if self.random.random_bool(0.02) {
+            if self.random.random_bool(0.02 / f64::from(self.rarity_of_fresh_starts())) {
                 let first = self.pick_key();
                 let last = [first, Key { block: u32::MAX, ..first }, self.pick_key()];
                 changes.push(Change::Erase(first..=*last.choose(&mut self.random).unwrap()));
@@ -132,12 +132,15 @@ impl Cluster {
         }
     }
 
+    /// A later image or erasure would hide what an overlap has done wrong.
+    fn rarity_of_fresh_starts(&self) -> u32 {
+        if self.setting == Setting::SlowPuts { 10 } else { 1 }
+    }
+
     fn value(&mut self) -> Value {
         let length = *[0, 8, 8, 40, 40, 40, 300, 1500].choose(&mut self.random).unwrap();
         let bytes = noise(self.random.random(), length);
-        // A later image would hide what an overlap has done wrong.
-        let one_in = if self.setting == Setting::SlowPuts { 400 } else { 40 };
-        match self.random.random_range(0..one_in) {
+        match self.random.random_range(0..40 * self.rarity_of_fresh_starts()) {
             0 => Value::Image(bytes),
             1 => Value::Seed(bytes),
             _ => Value::Delta(bytes),
