@@ -33,6 +33,8 @@ pub struct Chain {
     /// damage, unless [`silt_base::Replay::as_of_earlier_release`] gives the expected version.
     mismatch: Option<(usize, Tag)>,
     pub layers_visited: u32,
+    /// A measurement that meets a later version takes the chain for full. See [`Core::measured_upto`].
+    pub measured_upto: Lsn,
     /// The position of the newest version, which is the one that is read, and its tag.
     version: Lsn,
     newest: Option<Tag>,
@@ -56,6 +58,7 @@ impl Chain {
             expects: None,
             mismatch: None,
             layers_visited: 0,
+            measured_upto: Lsn::MAX,
             version: Lsn::ZERO,
             newest: None,
             name: None,
@@ -97,6 +100,9 @@ impl Chain {
         self.is_complete = kind != Kind::Delta;
         self.depth = self.depth.saturating_add(u8::from(kind != Kind::Image));
         match (self.purpose, kind) {
+            (Purpose::Measure, _) if position > self.measured_upto => {
+                (self.depth, self.is_complete) = (u8::MAX, true);
+            }
             (Purpose::Measure, _) => {}
             (_, Kind::Image) => {
                 (self.base, self.is_imported) = (Some(value()), writer.parent.is_none());

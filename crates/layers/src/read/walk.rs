@@ -57,9 +57,21 @@ impl Core {
             if going(walks).any(|walk| walk.needs_check(is_ancestor)) {
                 self.check_entry(core, &snapshot, at)?;
             }
+            let measured_upto = if is_ancestor { core.measured_upto(&snapshot) } else { Lsn::MAX };
+            going(walks).for_each(|walk| walk.chain.measured_upto = measured_upto);
             core.visit(&snapshot, walks, at, parts)?;
         }
         Ok(())
+    }
+
+    /// How far a descendant may rely on where this timeline's chains are cut.
+    ///
+    /// Another server may upload what no manifest has yet, with other cuts. A chain can then be longer
+    /// than was measured by all of this timeline's part. The promised bound has room for one such part,
+    /// and that goes to the tenant's first timeline, which most forks come from.
+    fn measured_upto(&self, snapshot: &Snapshot) -> Lsn {
+        let is_fork = self.parent.is_some() && !self.forks_from_image();
+        if is_fork { snapshot.published_upto } else { Lsn::MAX }
     }
 
     fn visit(
@@ -196,7 +208,8 @@ impl Walk {
             Ok(Some(listed)) => listed,
             other => return Ok(other.map(|_| Progress::Collecting)),
         };
-        let sees_last = layer.record.newest <= at && chain.erased_at.is_none();
+        let sees_last =
+            layer.record.newest <= at.min(chain.measured_upto) && chain.erased_at.is_none();
         if let (Purpose::Measure, true, Some(depth)) = (chain.purpose, sees_last, links.depth) {
             return chain.take_summary(links.last, depth).map(|()| Ok(Progress::Collecting));
         }
@@ -264,7 +277,8 @@ impl Walk {
         let Some(Listed { number, links }) = index.find(key, &mut parts.pages(core, layer))? else {
             return Ok(if is_erased { Progress::Stuck } else { self.progress });
         };
-        let is_summed_up = links.depth.is_some() && layer.record.newest <= at;
+        let is_summed_up =
+            links.depth.is_some() && layer.record.newest <= at.min(self.chain.measured_upto);
         if self.chain.purpose == Purpose::Measure && is_summed_up {
             return Ok(Progress::Stuck);
         }

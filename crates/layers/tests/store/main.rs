@@ -1,12 +1,12 @@
 //! The store, tested through its public interface on object storage that can be broken.
 
+mod chains;
 mod cold;
 mod damage;
 mod directories;
 mod erasures;
 mod history;
 mod imports;
-mod large_chains;
 mod large_records;
 mod large_tenants;
 mod last_copy;

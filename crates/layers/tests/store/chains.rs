@@ -1,4 +1,5 @@
-//! The deltas of records that are too large for a memtable keep to the bound on replay.
+//! The bound on replay holds for records that are too large for a memtable, and for servers that
+//! have cut a chain at different places.
 
 use bytes::Bytes;
 use rand::SeedableRng;
@@ -27,6 +28,15 @@ fn end_of(record: u64) -> Lsn {
 
 fn write(record: u64) -> Change {
     Change::Write(key(0), delta(record))
+}
+
+/// The value after the records up to `last`, of which none erases.
+fn value_after(last: u64) -> Option<Bytes> {
+    (1..=last).fold(None, |before, it| Some(apply(key(0), before, end_of(it), &delta(it))))
+}
+
+fn write_as_image(record: u64) -> Change {
+    Change::Write(key(0), Value::Image(value_after(record).unwrap()))
 }
 
 async fn ingest_as_drafts(timeline: &Timeline, records: impl Iterator<Item = u64>) {
@@ -65,9 +75,7 @@ async fn a_large_record_that_a_reload_carries_over_is_cut_against_the_new_manife
     let (owning, reading) = (node(&world, 1 << 20), node(&world, 1));
     let (owned, reader) = (owning.root(name(1)).await, reading.root(name(1)).await);
     // The reader has an image, as a cleanup leaves, where the manifest will have a chain.
-    let value =
-        (1..=2).fold(None, |before, it| Some(apply(key(0), before, end_of(it), &delta(it))));
-    append(&reader, [write(1), Change::Write(key(0), Value::Image(value.unwrap()))]).await;
+    append(&reader, [write(1), write_as_image(2)]).await;
     append(&owned, [write(1), write(2)]).await;
     owning.own(&owned).await.upload().await.unwrap();
     ingest_as_drafts(&reader, 3..=RECORDS).await;
@@ -91,4 +99,41 @@ async fn a_draft_makes_no_image_of_a_timeline_that_is_set_back_meanwhile() {
     assert_eq!(timeline.ingested(), START);
     ingest_as_drafts(&timeline, 1..=RECORDS).await;
     assert_right_and_short(&timeline).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn miscounts_do_not_add_up_along_a_line_of_forks() {
+    const GENERATIONS: u64 = 5;
+    let (world, full) = (World::new().await, u64::from(CHAIN_MAX));
+    let open = async |node: &Node, line: &mut Vec<Timeline>| {
+        let name = name(line.len() as u128);
+        line.push(match line.last() {
+            None => node.root(name).await,
+            Some(parent) => node.fork(name, parent, end_of(full * line.len() as u64)).await,
+        });
+    };
+    // Each server uploads one generation, and has an image at the end of each one before.
+    let mut uploads = Vec::new();
+    for own in 0..GENERATIONS {
+        let (node, mut line) = (node(&world, 1 << 20), Vec::new());
+        for generation in 0..=own {
+            open(&node, &mut line).await;
+            let (timeline, last) = (line.last().unwrap(), full * (generation + 1));
+            append(timeline, (last + 1 - full..last).map(write)).await;
+            append(timeline, [if generation < own { write_as_image(last) } else { write(last) }])
+                .await;
+        }
+        uploads.push((node, line.pop().unwrap()));
+    }
+    for (node, timeline) in &uploads {
+        node.own(timeline).await.upload().await.unwrap();
+    }
+
+    let (reader, mut line) = (node(&world, 1 << 20), Vec::new());
+    for generation in 1..=GENERATIONS {
+        open(&reader, &mut line).await;
+        let read = line.last().unwrap().get(key(0), end_of(full * generation)).await.unwrap();
+        assert_eq!(read.value, value_after(full * generation));
+        assert!(read.records_replayed <= 2 * u32::from(CHAIN_MAX), "{}", read.records_replayed);
+    }
 }
