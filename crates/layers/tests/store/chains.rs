@@ -137,3 +137,38 @@ async fn miscounts_do_not_add_up_along_a_line_of_forks() {
         assert!(read.records_replayed <= 2 * u32::from(CHAIN_MAX), "{}", read.records_replayed);
     }
 }
+
+/// A known issue: a reader keeps its memtable when a manifest of another owner goes just as far.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "9 replayed")]
+async fn the_bound_holds_if_two_owners_upload_the_same_records_with_other_cuts() {
+    let world = World::new().await;
+    let [first, deposed, successor, reading] = [(); 4].map(|()| node(&world, 1 << 20));
+    let ingest = async |timeline: &Timeline, last: u64, ends_in_image: bool| {
+        let end = if ends_in_image { write_as_image(last) } else { write(last) };
+        append(timeline, [write(last - 2), write(last - 1), end]).await
+    };
+    let mut forks = Vec::new();
+    for (node, ends_in_image) in [(&deposed, true), (&successor, false)] {
+        let root = node.root(name(1)).await;
+        let fork = node.fork(name(2), &root, ingest(&root, 3, true).await).await;
+        ingest(&fork, 6, ends_in_image).await;
+        forks.push(node.own(&fork).await);
+    }
+    let root = first.root(name(1)).await;
+    ingest(&root, 3, false).await;
+    first.own(&root).await.upload().await.unwrap();
+
+    forks[0].upload().await.unwrap_err();
+    let reader = reading.fork(name(2), &reading.root(name(1)).await, end_of(3)).await;
+    ingest(&reader, 9, false).await;
+    forks[1].upload().await.unwrap();
+    reader.refresh().await.unwrap();
+    let read = reader.get(key(0), end_of(9)).await.unwrap();
+    assert_eq!(read.value, value_after(9));
+    assert!(
+        read.records_replayed <= 2 * u32::from(CHAIN_MAX),
+        "{} replayed",
+        read.records_replayed
+    );
+}

@@ -24,6 +24,7 @@ pub struct Cluster {
     pub random: ChaCha8Rng,
     pub shard: Shard,
     pub chain_max: u8,
+    pub checks_replay_bound: bool,
     pub setting: Setting,
     pub servers: Vec<Server>,
     /// For each branch, the last server that a step had claim it.
@@ -264,7 +265,7 @@ impl Cluster {
             assert!(is_right, "wrong answer for {key} of branch {branch} at {at}");
             // Nodes that measured a chain on either side of a cleanup may cut it at different places.
             assert!(
-                records_replayed <= 2 * u32::from(self.chain_max),
+                !self.checks_replay_bound || records_replayed <= 2 * u32::from(self.chain_max),
                 "{records_replayed} replayed"
             );
         }

@@ -46,6 +46,7 @@ impl Cluster {
             chain_max: *chains_max.choose(&mut random).unwrap(),
             random,
             setting,
+            checks_replay_bound: true,
             servers: Vec::new(),
             moved: HashMap::new(),
         };
