@@ -109,6 +109,7 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 - [A differential fuzzer](differential-fuzzer.md): what stands beside a fork of the past, and the faults that no answer shows.
 - [An S3 server for tests](test-s3.md): one that flushes, and lets one of racing puts win.
 - [Checking the log](checking-the-log.md): simulation, a model, and the bugs that they must catch.
+- [A seed fixes a history of the layers' model](replayable-model.md): what the machine decided, and how the model came to catch a cleanup's bug.
 - [A review of the log](review-of-the-log.md): what one part took on trust from another.
 - [A review of the speed work](review-of-speed.md): three defects, none of them a wrong answer.
 - [Limits between tenants](limits-between-tenants.md): disks and memory that one tenant could take from all.

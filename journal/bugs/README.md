@@ -181,6 +181,7 @@ of the correctness review by their harm. A new file needs no line here.
 
 ## Crashes, hangs and other broken promises
 
+- [Reads replayed more records than the promised bound](reads-replayed-more-than-the-bound.md) (partly open)
 - [A written fork could not start again without object storage](written-fork-waited-for-s3.md)
 - [A full scratch failed one more statement after page servers had returned](full-scratch-after-page-servers-return.md) (open)
 - [Temporary data that fitted a host's disk failed beside a primary's cache](write-outran-a-shrinking-cache.md)

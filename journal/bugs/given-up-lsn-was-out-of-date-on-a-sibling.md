@@ -1,6 +1,6 @@
 # A read of a given-up LSN was "out of date" on a shard that had not been cleaned
 
-**Found by** the layers' model across splits, with seed 141.
+**Found by** the layers' model, in a variant with every shard at work.
 
 **Showed** as `Unavailable` for as long as that shard had no cleanup, where `NotKept` is the answer. Controllers refuse such an LSN first, so no user is known to have met it.
 
@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `SILT_MODEL_SEEDS=141..142`, with `every_read_matches_the_model_across_splits`.
+**Test.** `a_position_that_a_sibling_has_freed_is_not_kept_on_any_shard`.
