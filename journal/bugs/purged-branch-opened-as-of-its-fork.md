@@ -14,4 +14,4 @@ as it does for one with uploads. An operator deletes the branch.
 
 **Left open.** A backup from before the branch's first writer, or from the moment in which that started, has no such record. That branch opens as of its fork, which is how the backup has it.
 
-**Test.** `control_plane::old_catalog::a_purged_branch_that_had_no_upload_does_not_open_empty_and_can_be_deleted`.
+**Test.** `control_plane::purged_forks::a_purged_branch_that_had_no_upload_does_not_open_empty_and_holds_up_no_drain`.

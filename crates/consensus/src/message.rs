@@ -147,6 +147,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// Whether the acceptor has never heard of the timeline, or has dropped its tombstone.
+    pub fn is_blank(&self) -> bool {
+        self.membership.members.is_empty()
+    }
+
     pub fn reach(&self) -> LastLogPosition {
         self.history.reach(self.end)
     }

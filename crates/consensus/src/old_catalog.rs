@@ -4,8 +4,11 @@
 //! acceptors redirect them. But a change that began from the old membership would give a generation
 //! two meanings, and so two quorums. So no change begins until [`recover`] has decided.
 
+mod fate;
+
 use silt_base::{Generation, Membership, planted};
 
+pub use self::fate::{Fate, FirstMembers, Traces, fate};
 use crate::TimelineState;
 use crate::quorum::{self, Statuses};
 
@@ -31,7 +34,8 @@ pub fn is_recovered(membership: &Membership) -> bool {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Finding {
-    /// The timeline's members, under a generation that the lost catalog cannot have used.
+    /// The timeline's members, under a generation that the lost catalog cannot have used. Whether they
+    /// still have its commits is for [`fate()`] to say.
     Found(Membership),
     /// The newest so far. Too few of its members have answered to rule out a newer one.
     Unproven(Membership),

@@ -183,7 +183,7 @@ impl Shared {
             acceptor_names: AcceptorNames::new(objects.clone()),
             rows: rows.clone(),
             nodes: nodes.clone(),
-            acceptors: acceptors.clone(),
+            acceptors,
             objects: objects.clone(),
             rollback_guard,
             unwritten_checked_under: Default::default(),
@@ -193,7 +193,6 @@ impl Shared {
         let memberships = Arc::new(Memberships::new(
             rows.clone(),
             nodes.clone(),
-            acceptors.clone(),
             search.clone(),
             computes.clone(),
         ));

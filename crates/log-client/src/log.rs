@@ -51,13 +51,13 @@ impl Acceptors {
             membership: Arc::new(Mutex::new(timeline.membership.clone().map(Arc::new))),
             patience: PATIENCE,
             lanes: None,
-            emptiness_check: None,
+            check: None,
         }
     }
 }
 
-/// Fails unless a log that has no membership may be taken for empty, to reach this goal.
-pub type EmptinessCheck = Arc<dyn Fn(Goal) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+/// Fails unless the members' answers, or the lack of any members, may be relied on for this goal.
+pub type GoalCheck = Arc<dyn Fn(Goal) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
 /// One timeline's log. Without a membership it is empty.
 ///
@@ -72,7 +72,7 @@ pub struct Log {
     membership: Arc<Mutex<Option<Arc<Membership>>>>,
     patience: Duration,
     pub(crate) lanes: Option<Arc<Lanes>>,
-    emptiness_check: Option<EmptinessCheck>,
+    check: Option<GoalCheck>,
 }
 
 impl Log {
@@ -89,10 +89,10 @@ impl Log {
         Self { lanes: Some(lanes), ..self }
     }
 
-    /// For a caller whose word that there is no membership may be out of date.
+    /// For a caller whose membership, or whose word that there is none, may be out of date.
     #[must_use]
-    pub fn with_emptiness_check(self, check: EmptinessCheck) -> Self {
-        Self { emptiness_check: Some(check), ..self }
+    pub fn with_check(self, check: GoalCheck) -> Self {
+        Self { check: Some(check), ..self }
     }
 
     pub fn start(&self) -> Lsn {
@@ -291,7 +291,7 @@ impl Log {
             if status.timeline_state == TimelineState::Deleted {
                 break;
             }
-            knowing.extend((!status.membership.members.is_empty()).then_some(from));
+            knowing.extend((!status.is_blank()).then_some(from));
         }
         true
     }
@@ -355,10 +355,14 @@ impl Log {
 
     /// The end of a log that has no membership.
     pub(crate) async fn empty_end(&self, goal: Goal) -> Result<Lsn> {
-        if let Some(check) = &self.emptiness_check {
-            check(goal).await?;
+        self.check(goal).await.map(|()| self.start)
+    }
+
+    async fn check(&self, goal: Goal) -> Result<()> {
+        match &self.check {
+            Some(check) => check(goal).await,
+            None => Ok(()),
         }
-        Ok(self.start)
     }
 
     async fn achieve(&self, goal: Goal) -> Result<OperationOutcome> {
@@ -376,6 +380,7 @@ impl Log {
         deposes_through: Option<Term>,
         membership: Arc<Membership>,
     ) -> Result<(OperationOutcome, QuorumOperation)> {
+        self.check(goal).await?;
         let mut operation = QuorumOperation::new(
             goal,
             self.start,

@@ -118,6 +118,10 @@ impl BackgroundTasks {
             return Some(Task::Leave { uploaded, head: None });
         }
         let log = Acceptors::new(self.node.dialer()).log(holding.id.tenant, &holding.spec());
+        // Members that have forgotten a deletion would begin the log anew to give its head.
+        if !log.is_remembered().await {
+            return None;
+        }
         let position = log.with_patience(HEAD_PATIENCE).head().await.ok()?;
         let head = Head { generation: status.membership.generation, position };
         Some(Task::Leave { uploaded, head: Some(head) })

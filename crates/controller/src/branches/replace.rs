@@ -104,6 +104,9 @@ impl Branches {
             if if_first_of.is_some_and(|tenant| tenant != old.tenant.id || old.parent.is_some()) {
                 return Err(Error::conflict(format_args!("{path} has been replaced meanwhile")));
             }
+            if branch.safeguards.was_protected {
+                old.check_has_head()?;
+            }
             let (other, timeline) = self.open(&transaction, with).await?;
             if other.has_superuser && !branch.grants_superuser() {
                 return Err(Error::conflict(format_args!(

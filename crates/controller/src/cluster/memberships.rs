@@ -12,7 +12,7 @@ use silt_base::{Error, ErrorKind, Member, Membership, Result, planted};
 use silt_consensus::UnsavedCommits;
 use silt_consensus::old_catalog::is_recovered;
 use silt_consensus::reconfiguration::{HandOver, Step, next_step};
-use silt_log_client::{Acceptors, Log, Witnesses};
+use silt_log_client::{Log, Witnesses};
 
 use super::roster::{Known, Roster};
 use super::{Nodes, placement};
@@ -30,7 +30,6 @@ const COUNTED_MAX: usize = 100;
 pub struct Memberships {
     rows: Rows,
     nodes: Arc<Nodes>,
-    acceptors: Acceptors,
     search: Arc<WalSearch>,
     computes: Arc<Computes>,
 }
@@ -39,11 +38,10 @@ impl Memberships {
     pub fn new(
         rows: Rows,
         nodes: Arc<Nodes>,
-        acceptors: Acceptors,
         search: Arc<WalSearch>,
         computes: Arc<Computes>,
     ) -> Self {
-        Self { rows, nodes, acceptors, search, computes }
+        Self { rows, nodes, search, computes }
     }
 
     /// Replaces the timeline's retired members where there are others to take their seats. Fails at
@@ -52,7 +50,7 @@ impl Memberships {
         self.verify(timeline).await?;
         let (mut last, mut failure) = (None, None);
         while let Some((step, before, row)) = self.take_step(timeline, last).await? {
-            let log = self.acceptors.log(timeline.tenant, &row.spec());
+            let log = self.search.log(&row);
             let former = Vec::from_iter(before.everyone());
             match step {
                 Step::Rest => break,
@@ -87,7 +85,7 @@ impl Memberships {
         self.repair(timeline).await?;
         let row = self.reachable(timeline).await?;
         if let Some(row) = row.filter(|row| !row.is_membership_unverified()) {
-            self.acceptors.log(timeline.tenant, &row.spec()).announce_if_missed().await;
+            self.search.log(&row).announce_if_missed().await;
         }
         Ok(())
     }
@@ -166,7 +164,7 @@ impl Memberships {
     async fn awaiting(&self, timeline: TimelineRef, current: Member) -> Result<Option<Timeline>> {
         let Some(row) = self.reachable(timeline).await? else { return Ok(None) };
         // That one timeline is gone does not show that the disk is real. The WAL of another does.
-        let is_harmless = row.is_membership_unverified()
+        let is_harmless = row.check_has_head().is_err()
             && self.rows.first(&MemberIndex::of(current)).await?.is_some()
             && Box::pin(self.search.was_reclaimed(&row)).await;
         Ok((!is_harmless).then_some(row))

@@ -85,7 +85,8 @@ impl History {
         let head = tokio::select! {
             Some(saved) = known => return Ok(saved),
             Some(saved) = ingested => return Ok(saved),
-            head = self.head(timeline) => head?.position,
+            head = self.head(timeline), if timeline.check_has_head().is_ok() => head?.position,
+            else => self.head(timeline).await?.position,
         };
         if head < position {
             return Err(Error::invalid(format_args!(

@@ -5,6 +5,7 @@ use std::time::Duration;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use silt_base::{Result, TimelineId};
+use silt_consensus::old_catalog::FirstMembers;
 use silt_objects::{delete_all, deletion_note_path, first_members_path};
 
 use super::wal_search::promptly;
@@ -20,14 +21,8 @@ const RECLAIM_PATIENCE: Duration = Duration::from_secs(1);
 impl WalSearch {
     /// Whether a lost catalog is known to have reclaimed the timeline: its record was stored, and is gone.
     pub async fn was_reclaimed(&self, timeline: &Timeline) -> bool {
-        let look = tokio::time::timeout(RECLAIM_PATIENCE, self.has_lost_its_record(timeline));
-        matches!(look.await, Ok(Ok(true)))
-    }
-
-    /// Like [`Self::was_reclaimed`], but fails if object storage does not tell.
-    pub(super) async fn has_lost_its_record(&self, timeline: &Timeline) -> Result<bool> {
-        Ok(timeline.announcement == Some(Announcement::Made)
-            && self.first_members(timeline.reference()).await?.is_none())
+        let look = tokio::time::timeout(RECLAIM_PATIENCE, self.look_for_first_members(timeline));
+        matches!(look.await, Ok(Ok(FirstMembers::Removed)))
     }
 
     /// A rescue's heir may be forked before it is woken or uploaded, and an old catalog adopts no

@@ -4,6 +4,7 @@
 //! come only from [`WalSearch::log`], and writers need a [`Verified`] row, so no head, seal or first
 //! members can go without the proof.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use silt_log_client::Log;
 use tokio::time::timeout;
 
 use super::WalSearch;
+use super::wal_search::Standing;
 use crate::rows::{Key, Row, Timeline};
 
 /// A deletion must work without object storage, so a seal waits no longer for it.
@@ -38,14 +40,20 @@ impl Verified {
 }
 
 impl WalSearch {
-    /// Without members, it has an end only once the timeline is shown to be unwritten.
+    /// Without members, it has an end only once the timeline is shown to be unwritten. With members
+    /// that may have forgotten it, it can only be sealed or deleted: any other goal would begin it anew.
     pub fn log(self: &Arc<Self>, timeline: &Timeline) -> Log {
         let log = self.unchecked_log(timeline);
         if timeline.membership.is_some() {
-            return log;
+            let Err(refusal) = timeline.check_has_head() else { return log };
+            let may_seal = !timeline.was_purged;
+            return log.with_check(Arc::new(move |goal| {
+                let is_allowed = goal == Goal::Delete || goal == Goal::Seal && may_seal;
+                ready(if is_allowed { Ok(()) } else { Err(refusal.clone()) }).boxed()
+            }));
         }
         let subject = Arc::new((self.clone(), timeline.clone()));
-        log.with_emptiness_check(Arc::new(move |goal| {
+        log.with_check(Arc::new(move |goal| {
             let subject = subject.clone();
             async move { subject.0.check_unwritten(&subject.1, goal).await }.boxed()
         }))
@@ -55,7 +63,7 @@ impl WalSearch {
         if timeline.membership.is_none() {
             Box::pin(self.check_unwritten(&timeline, Goal::Head)).await?;
         }
-        timeline.check_membership_verified().map(|()| Verified(timeline))
+        timeline.check_has_head().map(|()| Verified(timeline))
     }
 
     /// Under each new lease, checks all timelines without members while object storage answers. The
@@ -86,7 +94,7 @@ impl WalSearch {
     async fn doubt_if_written(&self, timeline: &Timeline) -> Result<()> {
         match self.first_members(timeline.reference()).await? {
             None => Ok(()),
-            first => self.store(timeline, first, Some(Generation(0))).await,
+            first => self.store(timeline, first, Standing::InDoubt(Generation(0))).await,
         }
     }
 
@@ -118,6 +126,6 @@ impl WalSearch {
         if first.is_none() {
             return Ok(());
         }
-        self.store(timeline, first, Some(Generation(0))).await.and(written())
+        self.store(timeline, first, Standing::InDoubt(Generation(0))).await.and(written())
     }
 }

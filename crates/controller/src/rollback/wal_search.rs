@@ -19,8 +19,8 @@ use object_store::{ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use silt_api::Timestamp;
 use silt_base::{Context, Error, ErrorKind, Generation, Membership, Result, planted};
-use silt_consensus::old_catalog::{Finding, recover};
-use silt_consensus::quorum;
+use silt_consensus::old_catalog::{Fate, Finding, FirstMembers, Traces, fate, recover};
+use silt_consensus::quorum::Statuses;
 use silt_log_client::{Acceptors, Census, Log};
 use silt_objects::{
     Objects, classify, first_members_path, later_members_prefix, make_durable, timeline_prefix,
@@ -34,6 +34,15 @@ use crate::rows::{
 
 /// How long a wake or a fork waits for object storage.
 const OBJECT_PATIENCE: Duration = Duration::from_secs(10);
+
+/// What a search has learned of a timeline, beside its members.
+#[derive(Clone, Copy)]
+pub(super) enum Standing {
+    Verified,
+    /// A lost catalog has used only generations below this one.
+    InDoubt(Generation),
+    Purged,
+}
 
 pub struct WalSearch {
     pub rows: Rows,
@@ -171,7 +180,7 @@ impl WalSearch {
         let shown = self.census(timeline).await?.statuses;
         if shown.values().any(|theirs| theirs.membership.is_news_to(ours)) {
             // This changes nothing if the news came from this catalog meanwhile.
-            self.store(timeline, Some(ours.clone()), Some(Generation(0))).await?;
+            self.store(timeline, Some(ours.clone()), Standing::InDoubt(Generation(0))).await?;
         }
         Ok(())
     }
@@ -197,31 +206,23 @@ impl WalSearch {
         let census =
             self.census(&Timeline { membership: Some(known.clone()), ..row.clone() }).await?;
         let floor = row.unverified_generation.unwrap_or(Generation(0));
-        let finding = recover(&known, &census.statuses, floor);
-        // Others may remember it for ever: a former member is not told of a deletion.
-        let is_forgotten = match &finding {
-            Finding::Found(found) => quorum::has_forgotten(found, &census.statuses),
-            _ => census.statuses.values().all(|it| it.membership.members.is_empty()),
-        };
-        let obstacle = match finding {
+        let obstacle = match recover(&known, &census.statuses, floor) {
             Finding::Unproven(newest) => {
                 if row.membership.as_ref() != Some(&newest) {
-                    self.store(row, Some(newest), Some(floor)).await?;
+                    self.store(row, Some(newest), Standing::InDoubt(floor)).await?;
                 }
                 "most of its acceptors are down, on other disks or catching up"
             }
-            // It is on other disks, or was deleted so long ago that its tombstones have expired.
-            _ if is_forgotten && self.was_uploaded(row).await? => {
+            Finding::Found(found) => match self.fate(row, &found, &census.statuses).await? {
+                Fate::InDoubt(obstacle) => obstacle,
+                Fate::Kept => return self.store_found(row, found, Standing::Verified).await,
+                Fate::Purged => {
+                    tracing::warn!(%timeline, "this timeline was purged after the catalog's backup");
+                    return self.store_found(row, found, Standing::Purged).await;
+                }
+            },
+            Finding::Unheard if self.was_uploaded(row).await? => {
                 "it has been written, but its acceptors do not know of it"
-            }
-            // A reclaim leaves no upload to go by. Without a name it cannot be opened, and may go.
-            _ if is_forgotten && !row.is_ended && self.has_lost_its_record(row).await? => {
-                "it was purged after the catalog's backup, and its acceptors do not know of it"
-            }
-            Finding::Found(found) => {
-                // Or the same backup, restored once more, would give out this generation again.
-                self.rollback_guard.confirm_start().await?;
-                return self.store(row, Some(found), None).await;
             }
             // Earlier releases did not announce writers.
             Finding::Unheard if census.silent.len() + census.displaced.len() > 0 => {
@@ -232,13 +233,41 @@ impl WalSearch {
                 Some(node) => &format!(
                     "the object acceptor-names/{node} names an acceptor that has not joined"
                 ),
-                None => return self.store(row, None, None).await,
+                None => return self.store(row, None, Standing::Verified).await,
             },
         };
         Err(Error::unavailable(format_args!(
             "the WAL of timeline {timeline} is not found: {obstacle}; start every acceptor on its \
              disk, or see `silt rescue`"
         )))
+    }
+
+    /// Asks object storage only if the acceptors leave a doubt.
+    async fn fate(&self, row: &Timeline, found: &Membership, shown: &Statuses) -> Result<Fate> {
+        let by_acceptors = fate(found, shown, None);
+        let Fate::InDoubt(_) = by_acceptors else { return Ok(by_acceptors) };
+        let (first_members, was_uploaded) =
+            tokio::try_join!(self.look_for_first_members(row), self.was_uploaded(row))?;
+        Ok(fate(found, shown, Some(Traces { first_members, was_uploaded })))
+    }
+
+    pub(super) async fn look_for_first_members(&self, timeline: &Timeline) -> Result<FirstMembers> {
+        Ok(match (self.first_members(timeline.reference()).await?, timeline.announcement) {
+            (Some(_), _) => FirstMembers::Stored,
+            (None, Some(Announcement::Made)) => FirstMembers::Removed,
+            (None, Some(Announcement::Due) | None) => FirstMembers::Absent,
+        })
+    }
+
+    async fn store_found(
+        &self,
+        row: &Timeline,
+        found: Membership,
+        standing: Standing,
+    ) -> Result<()> {
+        // Or the same backup, restored once more, would give out this generation again.
+        self.rollback_guard.confirm_start().await?;
+        self.store(row, Some(found), standing).await
     }
 
     /// Asks the members, and every acceptor's present disk.
@@ -296,7 +325,7 @@ impl WalSearch {
         &self,
         before: &Timeline,
         found: Option<Membership>,
-        unverified_generation: Option<Generation>,
+        standing: Standing,
     ) -> Result<()> {
         let found = &found;
         let store = self.rows.transact(|transaction| async move {
@@ -308,7 +337,11 @@ impl WalSearch {
             {
                 return Ok(false);
             }
-            let mut row = Timeline { unverified_generation, ..row };
+            let mut row = match standing {
+                Standing::Verified => Timeline { unverified_generation: None, ..row },
+                Standing::InDoubt(floor) => Timeline { unverified_generation: Some(floor), ..row },
+                Standing::Purged => Timeline { was_purged: true, ..row },
+            };
             if !before.is_membership_unverified() {
                 transaction.put(&Work::FinishMove(row.reference()).now());
             }

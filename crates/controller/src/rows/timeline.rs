@@ -57,6 +57,10 @@ pub struct Timeline {
     pub created_at: Option<Timestamp>,
     /// Set while a lost catalog may have changed `membership`. That used only lower generations.
     pub unverified_generation: Option<Generation>,
+    /// A lost catalog has purged it, so it never has a head again, though its tombstones expire.
+    /// `unverified_generation` then stays set, for earlier releases, which do not know this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_purged: bool,
     /// Its states from this position on have no known way to a superuser. The position may lie in an
     /// ancestor, and is never beyond the head. `None` if that is known of no state.
     pub sanitized_from: Option<Lsn>,
@@ -107,6 +111,7 @@ impl Timeline {
             abandoned: None,
             created_at: Some(Timestamp::now()).filter(|_| !planted::is_on("rows-of-0.1")),
             unverified_generation: None,
+            was_purged: false,
             lost_readers: Vec::new(),
             announcement: None,
             has_lost_a_writer: false,
@@ -131,7 +136,8 @@ impl Timeline {
     /// Whether its acceptors must be looked for. Until then it has no head, no new writer and no
     /// change of members.
     pub fn is_membership_unverified(&self) -> bool {
-        self.unverified_generation.is_some() || self.membership == Some(Membership::UNKNOWN)
+        self.unverified_generation.is_some() && !self.was_purged
+            || self.membership == Some(Membership::UNKNOWN)
     }
 
     pub fn check_membership_verified(&self) -> Result<()> {
@@ -142,6 +148,16 @@ impl Timeline {
             ));
         }
         Ok(())
+    }
+
+    /// Fails unless its members, if it has any, are known to have all its commits.
+    pub fn check_has_head(&self) -> Result<()> {
+        if self.was_purged {
+            return Err(Error::not_found(
+                "the timeline has been deleted since the catalog's backup; delete its branch again",
+            ));
+        }
+        self.check_membership_verified()
     }
 
     pub fn child(&self, start: Lsn) -> Self {

@@ -109,7 +109,7 @@ async fn an_import_of_the_first_release_needs_sanitizing_until_that_is_recorded(
 }
 
 #[tokio::test]
-async fn a_timeline_whose_reclaim_cannot_end_is_vouched_for_to_no_acceptor_and_no_writer() {
+async fn a_timeline_that_may_be_purged_is_vouched_for_to_no_acceptor_and_no_writer() {
     let fixture = Fixture::new().await;
     let Fixture { controller, main, secrets, .. } = &fixture;
     let lineage = controller.history.ancestry(main).await.unwrap().lineage();
@@ -122,6 +122,12 @@ async fn a_timeline_whose_reclaim_cannot_end_is_vouched_for_to_no_acceptor_and_n
         [renewal, kind(controller.membership(&acceptor, main.tenant.id, main.id).await)]
     };
     assert_eq!(ask().await, [None; 2]);
+    let in_doubt =
+        Timeline { unverified_generation: Some(silt_base::Generation(0)), ..main.clone() };
+    fixture.put(&in_doubt).await;
+    assert_eq!(ask().await, [Some(ErrorKind::Unavailable); 2]);
+    fixture.put(&Timeline { was_purged: true, ..in_doubt }).await;
+    assert_eq!(ask().await, [Some(ErrorKind::NotFound); 2]);
     fixture.end_after_an_upload().await;
     assert_eq!(ask().await, [Some(ErrorKind::NotFound); 2]);
 }

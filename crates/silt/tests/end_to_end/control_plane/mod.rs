@@ -18,6 +18,7 @@ mod names;
 mod node_requests;
 mod old_catalog;
 mod prepared_times;
+mod purged_forks;
 mod quotas;
 mod replicas;
 mod restarts;

@@ -5,10 +5,7 @@ use std::time::Duration;
 
 use silt_api::CreateTenant;
 use silt_base::ErrorKind::Unavailable;
-use silt_consensus::{Status, TimelineState};
-use silt_log_client::Acceptors;
-use silt_testkit::{Cluster, Credentials, until};
-use silt_wire::protocol::control;
+use silt_testkit::{Cluster, until};
 
 use super::{Shop, assert_fails};
 
@@ -256,61 +253,4 @@ async fn forks_start_once_a_branch_that_only_an_old_catalog_remembers_is_rescued
     shop.cluster.silt("rescue shop/fork --accept-loss").await;
     shop.write("new", 3).await;
     assert_eq!(shop.steps("new").await, "1,2,3");
-}
-
-#[tokio::test]
-async fn a_branch_that_only_a_former_member_remembers_does_not_open_empty() {
-    let shop = Shop::with_backup().await;
-    shop.write("fork", 2).await;
-    shop.api.upload("shop", "fork").await.unwrap();
-    shop.cluster.silt("up --detach --acceptors 4").await;
-    shop.cluster.silt("node drain acceptor-1").await;
-    restore_a_fork_whose_tombstones_have_expired(&shop, ["acceptor-2", "acceptor-3", "acceptor-4"])
-        .await;
-}
-
-#[tokio::test]
-async fn a_purged_branch_that_had_no_upload_does_not_open_empty_and_can_be_deleted() {
-    let shop = Shop::with_backup().await;
-    shop.write("fork", 2).await;
-    shop.cluster.silt("up --detach --acceptors 4").await;
-    restore_a_fork_whose_tombstones_have_expired(&shop, FIRST).await;
-    shop.api.remove_branch("shop", "fork", true).await.unwrap();
-    shop.cluster.silt("node drain acceptor-1").await;
-}
-
-/// Purges `fork` after a backup, and restores that days later. The fork must then stay shut.
-async fn restore_a_fork_whose_tombstones_have_expired(shop: &Shop, members: [&str; 3]) {
-    shop.back_up().await;
-    let Credentials { dialer, .. } = Credentials::of_controller(&shop.cluster, "shop").await;
-    let controller = control::Client::new(&dialer, CONTROLLER.parse().unwrap());
-    let (fork, _routes) = controller.locate("shop".into(), "fork".into()).await.unwrap();
-    let log = Acceptors::new(&dialer).log(fork.tenant, &fork.timeline);
-    let members_are = async |holds: fn(&Status) -> bool| {
-        let statuses = log.census([]).await.statuses;
-        statuses.len() == 3 && statuses.values().all(holds)
-    };
-    shop.api.remove_branch("shop", "fork", true).await.unwrap();
-    until("it is deleted", async || {
-        members_are(|it| it.timeline_state == TimelineState::Deleted).await
-    })
-    .await;
-    // A tombstone is dated by the first checkpoint after it, and dropped by one a day later.
-    let mut days = 0;
-    until("its tombstones have expired", async || {
-        days += 2;
-        for member in members {
-            shop.set_clock(member, days * 86_400).await;
-        }
-        members_are(|it| it.membership.members.is_empty()).await
-    })
-    .await;
-
-    shop.restore_catalog(true, &[&FIRST[..], &LATER[..1]].concat()).await;
-    shop.api.lsn("shop", "main").await.unwrap();
-    until("the search has come to an end", async || {
-        shop.assert_that_the_fork_has_no_head().await;
-        shop.cluster.log_of(CONTROLLER).contains("its acceptors do not know of it")
-    })
-    .await;
 }
