@@ -1,4 +1,4 @@
-//! Takes work off a page server whose machine is much busier than others, or whose disk is full.
+//! Takes work off a page server whose machine is much busier or slower than others, or whose disk is full.
 //!
 //! Any page server can read for any shard, once it follows the log too. That is worth its cost for
 //! a popular tenant, whom no move would help, so others stand in for some of its forks. The shards
@@ -26,7 +26,8 @@ const GROWTH_DIVISOR: u64 = 4;
 
 /// The server that a new fork should read from in place of the owner, who is first in `route`.
 ///
-/// The two share forks in proportion to their idle time, as `lot`, from 0 to 1, falls.
+/// A much faster one takes every fork. Otherwise the two share them in proportion to their idle
+/// time, as `lot`, from 0 to 1, falls.
 pub fn stand_in(
     roster: &Roster,
     tenant: TenantId,
@@ -34,11 +35,16 @@ pub fn stand_in(
     lot: f64,
 ) -> Option<NodeName> {
     let mut servers = route.iter().filter_map(|name| roster.get(*name));
-    let owner = servers.next().filter(|owner| {
-        owner.status.busy_percent >= SHARES_READS_FROM_PERCENT
-            && owner.status.popular.contains(&tenant)
-    })?;
-    let other = servers.find(|other| can_help(other, owner))?;
+    let owner = servers.next().filter(|owner| owner.status.popular.contains(&tenant))?;
+    let is_faster = |other: &&Known| {
+        let has_room = other.status.busy_percent < SHARES_READS_FROM_PERCENT;
+        is_fit(other) && has_room && owner.is_slower_than(other)
+    };
+    if let Some(faster) = servers.clone().find(is_faster) {
+        return Some(faster.row.name);
+    }
+    let is_busy = owner.status.busy_percent >= SHARES_READS_FROM_PERCENT;
+    let other = servers.find(|other| is_busy && can_help(other, owner))?;
     let idle = |node: &Known| 100.0 - f64::from(node.status.busy_percent);
     (lot * (idle(owner) + idle(other)) < idle(other)).then_some(other.row.name)
 }
@@ -84,8 +90,7 @@ pub fn roomier_owner(
     let room =
         |it: &Known| it.figure(RESIDENT_LIMIT_BYTES).saturating_sub(it.figure(RESIDENT_BYTES));
     let others = roster.of(Role::PageServer).filter(|other| {
-        let is_fit = other.health == Health::Up && other.takes_work();
-        is_fit
+        is_fit(other)
             && other.row.name != current.node
             && room(other) >= bytes.saturating_add(bytes / GROWTH_DIVISOR)
     });
@@ -93,7 +98,11 @@ pub fn roomier_owner(
 }
 
 fn can_help(other: &Known, owner: &Known) -> bool {
-    other.health == Health::Up && other.takes_work() && owner.is_busier_than(other)
+    is_fit(other) && owner.is_busier_than(other)
+}
+
+fn is_fit(server: &Known) -> bool {
+    server.health == Health::Up && server.takes_work()
 }
 
 #[cfg(test)]
@@ -127,6 +136,25 @@ mod tests {
         assert_eq!(chosen([80, 20, 0], ORDINARY, 0.0), None);
         assert_eq!(chosen([40, 0, 0], POPULAR, 0.0), None);
         assert_eq!(chosen([95, 94, 93], POPULAR, 0.0), None, "they may share one machine");
+    }
+
+    #[test]
+    fn a_popular_tenant_s_forks_leave_an_owner_that_its_hypervisor_slows() {
+        let chosen = |busy: [u8; 3], stolen: [u8; 3], tenant| {
+            let (mut roster, route) = (roster_of(Role::PageServer, &[]), ["a", "b", "c"]);
+            for (at, server) in route.into_iter().enumerate() {
+                hear(&mut roster, Role::PageServer, server, |Known { status, .. }| {
+                    (status.busy_percent, status.stolen_percent) = (busy[at], stolen[at]);
+                    (status.popular, status.machine) = (vec![POPULAR], Some(server.into()));
+                });
+            }
+            stand_in(&roster, tenant, &route.map(name), 0.99)
+        };
+        assert_eq!(chosen([30, 20, 20], [50, 10, 10], POPULAR), Some(name("b")));
+        assert_eq!(chosen([30, 20, 20], [50, 40, 10], POPULAR), Some(name("c")));
+        assert_eq!(chosen([30, 20, 20], [30, 10, 10], POPULAR), None);
+        assert_eq!(chosen([30, 60, 60], [50, 10, 10], POPULAR), None);
+        assert_eq!(chosen([30, 20, 20], [50, 10, 10], ORDINARY), None);
     }
 
     #[test]

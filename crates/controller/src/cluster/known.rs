@@ -12,6 +12,9 @@ use crate::rows::Node;
 
 /// Machines that differ by less than this are as busy as each other.
 const BUSY_MARGIN_PERCENT: u8 = 15;
+/// A machine that loses this much more of its busy time to other guests takes a third longer for all
+/// that it does, and tens of milliseconds longer for some requests.
+const STOLEN_MARGIN_PERCENT: u8 = 25;
 /// A node that has been silent for longer may be dead, and its peers are not blamed for missing it.
 /// That is less than the 2 s after which a link counts as broken, less one ping's interval.
 pub(super) const PROMPT_WITHIN: Duration = Duration::from_millis(1250);
@@ -221,6 +224,17 @@ impl Known {
 
     pub fn is_overworked_among(&self, peers: &[&Self]) -> bool {
         peers.iter().any(|peer| self.is_busier_than(peer))
+    }
+
+    pub fn is_slower_than(&self, other: &Self) -> bool {
+        let more = self.status.stolen_percent.saturating_sub(other.status.stolen_percent);
+        more >= STOLEN_MARGIN_PERCENT && !self.shares_machine_with(other)
+    }
+
+    /// Whether half of the others are faster. One fast machine could not take the work of many.
+    pub fn is_slow_among(&self, peers: &[&Self]) -> bool {
+        let others = peers.iter().filter(|peer| peer.row.name != self.row.name).count();
+        2 * peers.iter().filter(|peer| self.is_slower_than(peer)).count() >= others.max(1)
     }
 
     /// Puts nodes in an order that looks random, differs between ids, and that all controllers have.

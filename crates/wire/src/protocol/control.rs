@@ -62,6 +62,9 @@ pub struct NodeStatus {
     pub capacity: Option<u64>,
     /// How busy the processors of the node's machine have been in the last few seconds.
     pub busy_percent: u8,
+    /// How much of that busy time a hypervisor has given to other guests.
+    #[serde(default)]
+    pub stolen_percent: u8,
     /// The tenants that each make a large part of a page server's reads.
     pub popular: Vec<TenantId>,
     /// Figures for operators, such as `disk_bytes` or `ingest_lag_bytes`.
