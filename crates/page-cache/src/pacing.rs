@@ -12,7 +12,7 @@ use tokio::sync::{
     Mutex as AsyncMutex, OnceCell, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore,
 };
 use tokio::task::spawn_blocking;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::joins::Joins;
 use crate::listings::Listings;
@@ -23,6 +23,11 @@ use crate::timeline::TimelineCache;
 const HOST_BATCHES_AT_ONCE: usize = 12;
 /// For this long after a miss, more are expected.
 const MISSES_EXPECTED_FOR: Duration = Duration::from_millis(100);
+/// A batch that takes longer has met a slow link or a busy server, where a miss waits behind it.
+const QUICK_BATCH: Duration = Duration::from_millis(8);
+/// Beside misses, the next one then waits for so many times the excess.
+const RESTS_PER_EXCESS: u32 = 3;
+const REST_MAX: Duration = Duration::from_millis(200);
 
 /// A cache, with what the fills of its computes share.
 pub struct FilledCache {
@@ -54,14 +59,15 @@ pub struct Credit(AtomicI64);
 /// Bounds the fills of all of a host's caches together.
 pub struct Turns {
     batches: Arc<Semaphore>,
-    /// Held by the one batch that is not urgent, and is on its way beside misses.
-    beside_misses: Arc<AsyncMutex<()>>,
+    /// Held by the one batch that is not urgent, and is on its way beside misses. It has the time
+    /// before which the next may not leave.
+    beside_misses: Arc<AsyncMutex<Instant>>,
     missed_at: Mutex<Option<Instant>>,
 }
 
 /// The right to have a batch on its way, until it is stored.
 pub struct Turn {
-    _beside_misses: Option<OwnedMutexGuard<()>>,
+    beside_misses: Option<OwnedMutexGuard<Instant>>,
     _batch: OwnedSemaphorePermit,
 }
 
@@ -115,7 +121,7 @@ impl Credit {
 
 impl Default for Turns {
     fn default() -> Self {
-        let (beside_misses, missed_at) = Default::default();
+        let (beside_misses, missed_at) = (Arc::new(Instant::now().into()), Mutex::default());
         Self { batches: Arc::new(Semaphore::new(HOST_BATCHES_AT_ONCE)), beside_misses, missed_at }
     }
 }
@@ -126,19 +132,33 @@ impl Turns {
     }
 
     /// A miss queues behind the batches in the network, so while there are misses the host has only
-    /// one that is not urgent.
+    /// one that is not urgent, and none for a while after a slow one.
     pub async fn take(&self, is_urgent: bool) -> Turn {
         let is_missing = self.missed_at.lock().is_some_and(|at| at.elapsed() < MISSES_EXPECTED_FOR);
-        let _beside_misses = match is_missing && !is_urgent {
+        let beside_misses = match is_missing && !is_urgent {
             true => Some(self.beside_misses.clone().lock_owned().await),
             false => None,
         };
+        if let Some(due) = beside_misses.as_deref().filter(|due| **due > Instant::now()) {
+            sleep_until(*due).await;
+        }
         let _batch = self.batches.clone().acquire_owned().await.expect("it is never closed");
-        Turn { _beside_misses, _batch }
+        Turn { beside_misses, _batch }
     }
 }
 
 impl Turn {
+    /// Runs the read of the batch, and notes how long that took.
+    pub async fn fetch<T>(&mut self, read: impl Future<Output = T>) -> T {
+        let began = Instant::now();
+        let pages = read.await;
+        if let Some(due) = self.beside_misses.as_deref_mut() {
+            let rest = began.elapsed().saturating_sub(QUICK_BATCH) * RESTS_PER_EXCESS;
+            *due = Instant::now() + rest.min(REST_MAX);
+        }
+        pages
+    }
+
     /// A `store` that waits for an eviction outlasts its fill. It keeps the turn, or else each fork
     /// that ends meanwhile would leave more of the host's blocking threads waiting.
     pub async fn end_with<T: Send + 'static>(
@@ -169,6 +189,20 @@ mod tests {
         assert_eq!((at_once(false), at_once(true)), (1, HOST_BATCHES_AT_ONCE));
         tokio::time::advance(MISSES_EXPECTED_FOR).await;
         assert_eq!(at_once(false), HOST_BATCHES_AT_ONCE);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn beside_misses_a_slow_batch_is_followed_by_a_rest() {
+        for (took, rest) in [(5, 0), (18, 30), (1000, 200)] {
+            let turns = Turns::default();
+            turns.note_miss();
+            turns.take(false).await.fetch(tokio::time::sleep(Duration::from_millis(took))).await;
+            turns.note_miss();
+            assert!(turns.take(true).now_or_never().is_some());
+            let began = Instant::now();
+            turns.take(false).await;
+            assert_eq!(began.elapsed(), Duration::from_millis(rest));
+        }
     }
 
     #[tokio::test]
