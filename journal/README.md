@@ -19,6 +19,7 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 - [Starting beside the commit](starting-beside-the-commit.md): three chains that now overlap, and one gate.
 - [The rest of a run](the-rest-of-a-run.md): what the median still pays, against the roofline.
 - [The forwarder answers `BEGIN`](the-forwarder-answers-begin.md), which was taken out again, and [whole tables](whole-tables.md): the median's round trips, and the tail's misses.
+- [Misses in a small cache](misses-in-a-small-cache.md): scans that evicted their own read-ahead, fills on a slow link, and what did not help.
 - [Slow machines](slow-machines.md): forks go elsewhere, and why a late page does not.
 - Release 0.4 [against 0.3](timing-release-0.4.md), [on separate machines](release-0.4-on-separate-machines.md), and [its last checks](release-0.4-checks.md).
 - [The baseline](baseline.md): the first version that worked, and the burst that broke it.

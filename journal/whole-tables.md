@@ -81,3 +81,4 @@ Now the first batch is the short one. In one turn of 90 runs on 120 tenants, sid
 | Excess, p50 / p99, which has the early `BEGIN` too | 187 / 495 ms | 15 / 188 ms |
 
 That shows no slower miss. But this machine's links have no limit on their rate, and the other load was not the same in both turns, so it does not clear the fills on a slow network.
+There they [did slow the misses](misses-in-a-small-cache.md#fills-on-a-slow-link).

@@ -158,6 +158,11 @@ impl PageCaches {
         self.budget.limit.load(Relaxed)
     }
 
+    /// How far ahead of one scan pages may be prefetched, so that none is evicted before it is read.
+    pub fn scan_lead_pages(&self) -> u32 {
+        usage::scan_lead(self.pages_max())
+    }
+
     /// Whether so many more pages would evict none.
     pub fn has_room_for(&self, pages: u64) -> bool {
         self.budget.used().has_room_for(pages, self.pages_max())

@@ -12,6 +12,8 @@ use silt_page_client::PageClient;
 use silt_postgres::Store;
 use silt_postgres::directory::StoredFork;
 
+use crate::profile::first_of;
+
 /// A timeline with more relation forks lists its directories in batches, as Postgres asks.
 const FORKS_MAX: usize = 8192;
 /// With more changes than this, it is as quick to read all.
@@ -33,8 +35,17 @@ pub enum KnownSizes {
 impl Sizes {
     /// How many pages all relations have together.
     pub fn pages(&self) -> u64 {
-        let forks = self.0.iter().filter_map(|(key, size)| StoredFork::of_size(*key, size));
-        forks.map(|fork| u64::from(fork.blocks)).sum()
+        self.forks().map(|fork| u64::from(fork.blocks)).sum()
+    }
+
+    /// The length of the relation fork that has `page`, unless that is no relation's.
+    pub fn blocks_of(&self, page: Key) -> Option<u32> {
+        let found = self.forks().find(|fork| fork.first == first_of(page));
+        found.map(|fork| fork.blocks)
+    }
+
+    fn forks(&self) -> impl Iterator<Item = StoredFork> {
+        self.0.iter().filter_map(|(key, size)| StoredFork::of_size(*key, size))
     }
 
     pub(crate) fn values(&self) -> &[(Key, Bytes)] {

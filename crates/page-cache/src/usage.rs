@@ -6,6 +6,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
+use silt_preload_protocol::PREFETCHED_PAGES_MAX;
 
 /// In hundredths of the cache: eviction begins above the first, and goes down to the second.
 const READ_PERCENT: (u64, u64) = (80, 75);
@@ -14,6 +15,8 @@ const ALL_PERCENT: (u64, u64) = (95, 90);
 pub const PROTECTED_PERCENT: u64 = 50;
 /// What one timeline has read only once beyond this share goes first, so a scan evicts itself.
 const SCAN_PERCENT: u64 = 25;
+/// That share has room for what is prefetched for so many scans.
+const SCANS_AT_ONCE: u64 = 4;
 /// A filled page that nobody has read for this long gives way to a table that is fetched whole.
 const IDLE_AFTER: Duration = Duration::from_secs(3600);
 /// Into how many groups a cache's pages of one class are divided by age.
@@ -124,6 +127,11 @@ impl Counts {
 
 fn excess(pages: u64, limit: u64, (above, down_to): (u64, u64)) -> u64 {
     if pages > limit * above / 100 { pages - limit * down_to / 100 } else { 0 }
+}
+
+/// See [`crate::PageCaches::scan_lead_pages`].
+pub fn scan_lead(limit: u64) -> u32 {
+    (limit * SCAN_PERCENT / 100 / SCANS_AT_ONCE).min(PREFETCHED_PAGES_MAX.into()) as u32
 }
 
 /// Divides `pages` of one class by age, going by a random `sample` of them.

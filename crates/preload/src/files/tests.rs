@@ -17,6 +17,7 @@ use super::*;
 use crate::host::Page;
 use crate::scratch::crc;
 
+const SCAN_LEAD: u32 = 512;
 const PATH: &str = "base/5/20000";
 const INHERITED_BLOCKS: u32 = 40;
 const LIMIT: u32 = 64;
@@ -99,6 +100,10 @@ impl Host for ModelHost {
 
     fn prefetch(&self, first: PageKey, count: u32) {
         self.cached.borrow_mut().extend(first.block..first.block + count);
+    }
+
+    fn scan_lead_pages(&self) -> u32 {
+        SCAN_LEAD
     }
 
     fn offer(&self, candidates: &[Candidate]) -> bool {
@@ -357,6 +362,12 @@ fn a_parallel_scan_misses_only_at_its_start_however_short_the_turns() {
         assert!(misses <= 8 * workers, "{misses} misses of {workers} workers, {turn} a turn");
         assert!(copied <= BLOCKS + BLOCKS / 8, "{copied} copies for {workers}, {turn} a turn");
     }
+}
+
+#[test]
+fn a_scan_leads_by_no_more_than_the_host_can_keep() {
+    let ahead = host_after((0..5000).map(|block| (0, block))).cached.borrow().len() as u32 - 5000;
+    assert!((SCAN_LEAD / 2..=SCAN_LEAD).contains(&ahead), "{ahead}");
 }
 
 #[test]

@@ -73,6 +73,30 @@ async fn an_index_scan_does_not_wait_for_each_row_of_an_uncached_table() {
     assert!((1..=100).contains(&waits));
 }
 
+/// No index leads to these pages, and the library reads ahead only of ascending blocks.
+#[tokio::test]
+async fn a_walk_down_an_uncached_table_seldom_waits_and_gets_the_pages_of_its_own_fork() {
+    let cluster = Cluster::builder().setting("SILT_PAGE_CACHE", "16MiB").start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.execute(&FILL.replace("18000", "1500")).await;
+    cluster.silt("branch create shop/before --from main").await;
+    main.execute("UPDATE t SET n = 1 WHERE id % 2 = 0").await;
+    cluster.silt("branch create shop/fork --from main").await;
+    main.execute("UPDATE t SET n = 7").await;
+
+    let walk = "SELECT sum((SELECT n + 1 FROM t
+            WHERE ctid BETWEEN format('(%s,1)', block)::tid AND format('(%s,9)', block)::tid))
+        FROM generate_series(1499, 0, -1) block";
+    let fork = cluster.connect("shop/fork").await;
+    fork.execute("SET enable_seqscan = off; UPDATE t SET n = 10 WHERE id IN (301, 901)").await;
+    let before = misses(&cluster).await;
+    assert_eq!(fork.number(walk).await, 1500 + 750 + 20);
+    let waits = misses(&cluster).await - before;
+    println!("{waits} waits for 1,500 pages");
+    assert!(waits < 300, "{waits} waits");
+    assert_eq!(cluster.connect("shop/before").await.number(walk).await, 1500);
+}
+
 /// Groups of 20 owners take turns at five rows each, and seven rows fill a page.
 #[tokio::test]
 async fn rows_that_share_pages_with_other_keys_come_together_and_parallel_scans_read_ahead() {
