@@ -91,13 +91,7 @@ impl Replies {
         self.is_after_statement = false;
     }
 
-    /// Whether `bytes` end with `ReadyForQuery`. Postgres sends at once after each.
-    pub fn would_end_reply(&self, bytes: &[u8]) -> bool {
-        let mut after = self.clone();
-        after.follow(bytes);
-        after.has_ended_reply()
-    }
-
+    /// Whether the last message was `ReadyForQuery`. Postgres sends at once after each.
     pub fn has_ended_reply(&self) -> bool {
         self.is_between_messages() && self.last_kind == READY_FOR_QUERY
     }
@@ -178,11 +172,11 @@ impl Replies {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use super::*;
 
     /// Each word of `script` is a message's type and its body. `_` is a space, and `.` a zero.
-    fn frames(script: &str) -> Vec<u8> {
+    pub fn frames(script: &str) -> Vec<u8> {
         let frame = |word: &str| {
             let word = word.replace('_', " ").replace('.', "\0").into_bytes();
             [&word[..1], &(word.len() as u32 + 3).to_be_bytes(), &word[1..]].concat()

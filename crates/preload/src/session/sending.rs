@@ -1,11 +1,12 @@
 //! Writes to the client, once what each reply must wait for has happened.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use rustix::io::{Errno, Result};
 use silt_preload_protocol::{Hold, Request, monotonic_nanos};
 
+use super::outbox::WRITE_BYTES_MAX;
 use super::term::{Departure, Wait};
 use super::{Event, Session, Sessions, gate};
 use crate::link::Link;
@@ -14,9 +15,30 @@ use crate::postgres::statements::is_in_transaction;
 
 /// A backend that waits for a round writes to its host this often, and exits if that has gone.
 pub(super) const HOST_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// For the replies to a pipeline's earlier requests.
+const HELD_BYTES_MAX: usize = 32 << 10;
+
+impl Session {
+    /// For bytes that have just entered the outbox. Returns whether they end a reply, and Postgres has
+    /// another request to work on.
+    fn note_queued(&mut self) -> bool {
+        if !self.replies.has_ended_reply() {
+            return false;
+        }
+        if self.commits.is_unanswered() {
+            self.commits.note_answered();
+        }
+        let is_before_another = self.pipeline.has_further_request();
+        if is_before_another {
+            self.pipeline.note_answered();
+        }
+        is_before_another
+    }
+}
 
 impl Sessions {
-    /// Writes to the client with `send`, unless the host has cut the session off.
+    /// Writes to the client with `send`, unless the host has cut the session off. After `AGAIN` the
+    /// caller must offer the same bytes again, as any writer to a stream does.
     pub fn send(
         &self,
         link: &Link,
@@ -28,34 +50,30 @@ impl Sessions {
         let session = current.as_mut().ok_or(Errno::PIPE)?;
         // The postmaster itself refuses a client for which it cannot fork.
         session.read_keys(&self.tls);
+        if let Some(taken) = session.outbox.repeated(bytes.len())? {
+            let drained = self.drain(link, session, send);
+            return session.outbox.answer(taken, drained);
+        }
+        let bytes = &bytes[..bytes.len().min(WRITE_BYTES_MAX)];
         if self.must_confirm(&mut session.term) {
             self.guard_reply(session, bytes);
         }
-        let Session { pipeline, replies, .. } = session;
-        let is_before_another = pipeline.has_further_request() && replies.would_end_reply(bytes);
-        let sent = if is_before_another && pipeline.is_worth_holding(bytes) && reminder::start() {
-            pipeline.hold(bytes);
-            Ok(bytes.len())
+        session.outbox.push(bytes);
+        let key = session.replies.follow(bytes);
+        let is_before_another = session.note_queued();
+        let Session { outbox, .. } = session;
+        let is_worth_holding =
+            is_before_another && outbox.wait != Wait::Nothing && outbox.len() <= HELD_BYTES_MAX;
+        let drained = if is_worth_holding && reminder::start() {
+            outbox.hold();
+            Ok(())
         } else {
-            self.begin_sending(link, session, &send)?;
-            session.unsent_hold.send_before(bytes, |it| self.tls.send(it, &send))
+            self.drain(link, session, send)
         };
-        if let Some(key) = session.replies.follow(&bytes[..sent.unwrap_or(0)]) {
+        if let Some(key) = key {
             drop(link.send(&Request::CancelKey(key)));
         }
-        if is_before_another && sent == Ok(bytes.len()) {
-            session.pipeline.note_answered();
-        }
-        if session.commits.is_unanswered()
-            && sent == Ok(bytes.len())
-            && session.replies.has_ended_reply()
-        {
-            session.commits.note_answered();
-        }
-        if !session.pipeline.is_holding() {
-            session.end_sending();
-        }
-        sent
+        session.outbox.answer(bytes.len(), drained)
     }
 
     /// Arranges for what `bytes` must wait for: a round of the compute's, or of the forwarder's.
@@ -65,7 +83,7 @@ impl Sessions {
         if std::mem::replace(&mut session.worker_wakes, wakes) != wakes {
             session.term.note(Event::WorkerSleep, monotonic_nanos());
         }
-        let can_send_hold = session.replies.is_between_messages() && !session.pipeline.is_holding();
+        let can_send_hold = session.replies.is_between_messages() && session.outbox.len() == 0;
         let departure = Departure {
             is_in_transaction: is_in_transaction(),
             hold_backed_since: session.backstop.confirmed_after().filter(|_| can_send_hold),
@@ -74,11 +92,14 @@ impl Sessions {
         let reply = session.replies.preview(bytes);
         match session.term.before_send(reply, departure) {
             Wait::Nothing => return,
-            Wait::Forwarder => session.unsent_hold.push(Hold {
-                wal_end: self.control.holds.wal_end.load(SeqCst),
-                commits_nothing: reply.ends_reply && !session.commits.is_unanswered(),
-            }),
-            wait => session.pipeline.require(wait),
+            Wait::Forwarder => {
+                let hold = Hold {
+                    wal_end: self.control.holds.wal_end.load(SeqCst),
+                    commits_nothing: reply.ends_reply && !session.commits.is_unanswered(),
+                };
+                session.outbox.push(&hold.encode());
+            }
+            wait => session.outbox.require(wait),
         }
         session.term.note_confirmed();
     }
@@ -87,55 +108,61 @@ impl Sessions {
     /// and Postgres learns of a broken socket by itself.
     pub fn send_held(&self, link: &Link, send: impl Fn(&[u8]) -> Result<usize>) {
         if let Ok(mut current) = self.current.try_lock()
-            && let Some(session) = current.as_mut().filter(|it| it.pipeline.is_holding())
-            && self.begin_sending(link, session, send).is_ok()
+            && let Some(session) = current.as_mut().filter(|it| it.outbox.is_holding())
         {
-            session.end_sending();
+            let _ = self.drain(link, session, send);
         }
     }
 
     /// Whether replies are held whose round is confirmed. Asks for that round if `link` is free.
     pub fn may_send_held(&self, link: &Link) -> bool {
         let Ok(mut current) = self.current.try_lock() else { return false };
-        let Some(Session { pipeline, .. }) = current.as_mut() else { return false };
-        match pipeline.wait {
-            _ if !pipeline.is_holding() => false,
+        let Some(Session { outbox, .. }) = current.as_mut() else { return false };
+        match outbox.wait {
+            _ if !outbox.is_holding() => false,
             Wait::Nothing | Wait::Forwarder => true,
             Wait::Round(ticket) if self.control.term.wait(ticket, Duration::ZERO) => {
-                pipeline.wait = Wait::Nothing;
+                outbox.wait = Wait::Nothing;
                 true
             }
             Wait::NewRound if !link.is_in_use() => {
-                pipeline.wait = self.ask(link).map_or(Wait::NewRound, Wait::Round);
+                outbox.wait = self.ask(link).map_or(Wait::NewRound, Wait::Round);
                 false
             }
             Wait::Round(_) | Wait::NewRound => false,
         }
     }
 
-    /// Waits for the term to be confirmed, and sends what is held.
-    fn begin_sending(
+    /// Waits for the term to be confirmed, and empties the outbox as far as the socket has room.
+    fn drain(
         &self,
         link: &Link,
         session: &mut Session,
         send: impl Fn(&[u8]) -> Result<usize>,
     ) -> Result<()> {
-        gate::pass(self.control, session.slot, link)?;
+        let Session { slot, outbox, backstop, replies, commits, .. } = session;
+        gate::pass(self.control, slot, link)?;
         // This comes before a message is begun, so that the host can still say why it fails.
-        let asked_at = (session.pipeline.wait == Wait::NewRound).then(monotonic_nanos);
-        self.confirm_term(link, session.pipeline.wait)?;
-        asked_at.inspect(|&it| session.backstop.note_confirmed(it));
-        session.pipeline.wait = Wait::Nothing;
-        if !session.slot.begin_sending() {
+        let asked_at = (outbox.wait == Wait::NewRound).then(monotonic_nanos);
+        self.confirm_term(link, outbox.wait)?;
+        asked_at.inspect(|&it| backstop.note_confirmed(it));
+        outbox.wait = Wait::Nothing;
+        if !slot.begin_sending() {
             return Err(Errno::PIPE);
         }
-        if session.pipeline.is_holding() {
-            let Session { pipeline, unsent_hold, .. } = session;
-            pipeline
-                .send_held(|held| unsent_hold.send_before(held, |it| self.tls.send(it, &send)))?;
-            reminder::stop();
+        let was_holding = outbox.is_holding();
+        let drained = outbox.drain(&self.tls, send);
+        if drained.is_ok() {
+            if replies.is_between_messages() {
+                slot.end_message();
+            }
+            commits.note_sent(slot);
+            was_holding.then(reminder::stop);
         }
-        Ok(())
+        if !outbox.is_holding() {
+            slot.answered_at.store(monotonic_nanos(), Relaxed);
+        }
+        drained
     }
 
     fn confirm_term(&self, link: &Link, wait: Wait) -> Result<()> {
@@ -154,3 +181,6 @@ impl Sessions {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

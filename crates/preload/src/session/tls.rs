@@ -1,7 +1,7 @@
 //! Encrypts a session whose gateway has handed over its keys. Postgres sees only plain text.
 //!
-//! Only [`Tls::send`] writes to the socket. The host sends the closing alert, from the position that
-//! it finds in the session's slot once it has cut the session off.
+//! The host sends the closing alert, from the position that it finds in the session's slot once it
+//! has cut the session off.
 
 use std::collections::VecDeque;
 use std::io::Read;
@@ -24,9 +24,6 @@ struct Connection {
     reader: Reader,
     unread: VecDeque<u8>,
     writer: Writer,
-    /// The rest of a record for which the socket had no room, and how much data that record holds.
-    unsent: Vec<u8>,
-    unsent_data_bytes: usize,
 }
 
 impl Tls {
@@ -40,8 +37,6 @@ impl Tls {
             reader: Reader::new(&keys),
             unread: VecDeque::new(),
             writer: Writer::new(&keys),
-            unsent: Vec::new(),
-            unsent_data_bytes: 0,
         });
     }
 
@@ -79,29 +74,25 @@ impl Tls {
         }
     }
 
-    /// Data counts as sent once its whole record is. After `AGAIN` the caller offers the same data
-    /// again, as any writer to a stream does.
-    pub fn send(&self, data: &[u8], send: impl Fn(&[u8]) -> Result<usize>) -> Result<usize> {
+    /// Appends to `encoded` what the socket is to get for `data`.
+    pub fn encode(&self, data: &[u8], encoded: &mut Vec<u8>) -> Result<()> {
         // Postgres's handler of SIGQUIT sends a last warning, and may have interrupted a read.
         let mut connection = self.0.try_lock().map_err(|_| Errno::PIPE)?;
-        let Some(Connection { slot, reader, writer, unsent, unsent_data_bytes, .. }) =
-            &mut *connection
-        else {
-            return send(data);
+        let Some(Connection { slot, reader, writer, .. }) = &mut *connection else {
+            encoded.extend_from_slice(data);
+            return Ok(());
         };
-        if unsent.is_empty() {
-            slot.tls_position.store(Position::WITHIN_RECORD.0, Release);
-            *unsent_data_bytes = data.len().min(PLAINTEXT_BYTES_MAX);
-            *unsent = writer.data(&data[..*unsent_data_bytes], reader.take_update_request());
-        } else if data.len() < *unsent_data_bytes {
-            // Postgres drops its buffer when a write has failed for good.
-            return Err(Errno::PIPE);
+        slot.tls_position.store(Position::WITHIN_RECORD.0, Release);
+        for part in data.chunks(PLAINTEXT_BYTES_MAX) {
+            encoded.extend(writer.data(part, reader.take_update_request()));
         }
-        while !unsent.is_empty() {
-            let sent = send(unsent)?;
-            unsent.drain(..sent);
+        Ok(())
+    }
+
+    /// The socket has taken all that [`Self::encode`] has made.
+    pub fn note_sent(&self) {
+        if let Some(Connection { slot, writer, .. }) = &*lock(&self.0) {
+            slot.tls_position.store(writer.position().0, Release);
         }
-        slot.tls_position.store(writer.position().0, Release);
-        Ok(*unsent_data_bytes)
     }
 }
