@@ -1,9 +1,8 @@
-//! Gets commits under `synchronous_commit=off` into the forks that are made after they return.
+//! Gets commits under `synchronous_commit=off` into the forks that are made after a client has heard of them.
 //!
-//! Such a commit's reply waits for a quorum that is asked after it. That round tells the acceptors
-//! where the last such commit ends, so whoever asks them for the head learns whether it lacks one.
+//! A reply that may show such a commit waits for a quorum that is asked after it. That round tells the
+//! acceptors where the last such commit ends, so whoever asks them for the head learns whether it lacks one.
 
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use silt_base::{Error, Lsn, Result};
@@ -18,19 +17,23 @@ const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 const SAVED_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 impl Wal {
-    /// Returns the writer if it has such a commit to tell of. No poll does that.
-    pub(super) fn announce_asynchronous_commit(&self) -> Option<&Writer> {
+    /// A round that also tells of the last such commit, if that is unsaved. No poll does that.
+    pub(super) async fn confirm_and_announce(&self) -> Result<()> {
         let end = self.asynchronous_commit();
-        let writer = self.writer().filter(|writer| end > writer.saved())?;
+        let Some(writer) = self.writer().filter(|writer| end > writer.saved()) else {
+            return self.role().confirm().await;
+        };
         writer.note_asynchronous_commit(end);
-        Some(writer)
+        writer.confirm().await?;
+        self.control.asynchronous_commits.note_announced(end.0);
+        Ok(())
     }
 
     pub(super) fn has_unsaved_asynchronous_commit(&self) -> bool {
         self.writer().is_some_and(|writer| self.asynchronous_commit() > writer.saved())
     }
 
-    /// Returns once every commit that has returned is saved.
+    /// Returns once every commit that a client may have heard of is saved.
     pub async fn save_asynchronous_commits(
         &self,
         connect: impl Fn() -> Result<Backend>,
@@ -61,6 +64,6 @@ impl Wal {
     }
 
     fn asynchronous_commit(&self) -> Lsn {
-        Lsn(self.control.asynchronous_commit.load(SeqCst))
+        Lsn(self.control.asynchronous_commits.end())
     }
 }

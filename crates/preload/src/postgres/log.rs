@@ -1,4 +1,4 @@
-//! Has Postgres flush WAL that a commit rests on, where it would not by itself.
+//! Where the WAL ends, and a flush of WAL that a commit rests on, where Postgres would make none.
 
 use super::{function, has_transaction_id, variable};
 use crate::path::WAL_SEGMENT_BYTES;
@@ -22,10 +22,15 @@ pub unsafe fn flush() {
     // SAFETY: as for this function, and these are their types in `xlog.h`.
     unsafe {
         if !super::standby::is_standby() {
-            let next = call!(c"GetXLogInsertRecPtr"() -> u64);
-            call!(c"XLogFlush"(end_before(next) => u64) -> ());
+            call!(c"XLogFlush"(end() => u64) -> ());
         }
     }
+}
+
+/// Where the last record ends that any process has begun to write.
+pub fn end() -> u64 {
+    // SAFETY: this is its type in `xlog.h`, and it only reads shared memory.
+    end_before(unsafe { call!(c"GetXLogInsertRecPtr"() -> u64) })
 }
 
 /// Where the last record ends if the next begins at `next`. Postgres fails a flush beyond that.

@@ -10,13 +10,15 @@ use super::outbox::WRITE_BYTES_MAX;
 use super::term::{Departure, Wait};
 use super::{Event, Session, Sessions, gate};
 use crate::link::Link;
-use crate::postgres::reminder;
 use crate::postgres::statements::is_in_transaction;
+use crate::postgres::{log, reminder};
 
 /// A backend that waits for a round writes to its host this often, and exits if that has gone.
 pub(super) const HOST_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// For the replies to a pipeline's earlier requests.
-const HELD_BYTES_MAX: usize = 32 << 10;
+/// How much is held of the replies to a pipeline's earlier requests.
+const PIPELINE_BYTES_MAX: usize = 32 << 10;
+/// The same for a long result beside asynchronous commits, which would wait for a round every 8 kB.
+const RESULT_BYTES_MAX: usize = 512 << 10;
 
 impl Session {
     /// For bytes that have just entered the outbox. Returns whether they end a reply, and Postgres has
@@ -55,15 +57,22 @@ impl Sessions {
             return session.outbox.answer(taken, drained);
         }
         let bytes = &bytes[..bytes.len().min(WRITE_BYTES_MAX)];
+        let saved = self.control.saved_writes.end();
+        let must_announce = self.control.asynchronous_commits.must_announce(saved, log::end);
         if self.must_confirm(&mut session.term) {
-            self.guard_reply(session, bytes);
+            self.guard_reply(session, bytes, must_announce);
         }
         session.outbox.push(bytes);
         let key = session.replies.follow(bytes);
         let is_before_another = session.note_queued();
-        let Session { outbox, .. } = session;
-        let is_worth_holding =
-            is_before_another && outbox.wait != Wait::Nothing && outbox.len() <= HELD_BYTES_MAX;
+        let Session { outbox, replies, .. } = session;
+        // Postgres is sure to send more, which can share the round.
+        let held_bytes_max = match replies.is_between_messages() {
+            true if is_before_another => PIPELINE_BYTES_MAX,
+            false if must_announce => RESULT_BYTES_MAX,
+            _ => 0,
+        };
+        let is_worth_holding = outbox.wait != Wait::Nothing && outbox.len() <= held_bytes_max;
         let drained = if is_worth_holding && reminder::start() {
             outbox.hold();
             Ok(())
@@ -77,7 +86,7 @@ impl Sessions {
     }
 
     /// Arranges for what `bytes` must wait for: a round of the compute's, or of the forwarder's.
-    fn guard_reply(&self, session: &mut Session, bytes: &[u8]) {
+    fn guard_reply(&self, session: &mut Session, bytes: &[u8], must_announce: bool) {
         // It may be another session's worker, which only costs a round.
         let wakes = self.control.term.worker_wakes();
         if std::mem::replace(&mut session.worker_wakes, wakes) != wakes {
@@ -87,6 +96,7 @@ impl Sessions {
         let departure = Departure {
             is_in_transaction: is_in_transaction(),
             hold_backed_since: session.backstop.confirmed_after().filter(|_| can_send_hold),
+            must_announce,
             now: monotonic_nanos(),
         };
         let reply = session.replies.preview(bytes);

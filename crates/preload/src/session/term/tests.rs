@@ -17,7 +17,7 @@ fn arrival(request: Request) -> Arrival {
 }
 
 fn direct(is_in_transaction: bool, now: u64) -> Departure {
-    Departure { is_in_transaction, hold_backed_since: None, now }
+    Departure { is_in_transaction, hold_backed_since: None, must_announce: false, now }
 }
 
 /// The compute's own last round was asked for at time zero.
@@ -52,6 +52,26 @@ fn a_round_serves_for_one_statement_that_does_not_sleep() {
     assert_eq!(wait(&[TransactionEnd], DATA, true), Wait::NewRound);
     let second = Outgoing { begins_another_statement: true, ..DATA };
     assert_eq!(wait(&[], second, true), Wait::NewRound);
+}
+
+#[test]
+fn a_reply_that_may_show_an_unannounced_commit_needs_a_later_round() {
+    for departure in [direct(false, 0), forwarded(false, 0)] {
+        let departure = Departure { must_announce: true, ..departure };
+        let wait = |events, reply| after(events).before_send(reply, departure);
+        assert_eq!(wait(&[Execution, TransactionEnd], DATA), Wait::NewRound);
+        assert_eq!(wait(&[SavedCommit, TransactionEnd], DATA), Wait::NewRound);
+        assert_eq!(
+            wait(&[Execution, SavedCommit], DATA),
+            Wait::Nothing,
+            "its flush has saved those"
+        );
+        assert_eq!(wait(&[], BARE), Wait::Nothing);
+
+        let mut streaming = after(&[Execution]);
+        streaming.note_confirmed();
+        assert_eq!(streaming.before_send(DATA, departure), Wait::NewRound);
+    }
 }
 
 #[test]

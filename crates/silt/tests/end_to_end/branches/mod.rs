@@ -7,5 +7,6 @@ mod import_export;
 mod import_omissions;
 pub mod import_sources;
 pub mod resumed_imports;
+mod shown_commits;
 mod streamed_imports;
 pub mod transfer_faults;

@@ -160,6 +160,20 @@ async fn not_even_the_superuser_can_change_what_promises_rest_on() {
 }
 
 #[tokio::test]
+async fn alter_system_warns_that_it_lasts_only_as_long_as_its_compute() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    let mut psql = silt_testkit::postgres_program("psql");
+    psql.arg(cluster.url("shop/main --admin").await);
+    let outcome = run(psql.args(["-Xc", "alter system set work_mem = '9MB'"])).await;
+    let warning = "WARNING:  ALTER SYSTEM lasts only until this compute stops";
+    assert!(outcome.stderr.contains(warning), "{outcome:?}");
+    assert_eq!(outcome.success(), "ALTER SYSTEM");
+    cluster.silt("compute stop shop/main").await;
+    assert_ne!(cluster.connect("shop/main").await.value("show work_mem").await, "9MB");
+}
+
+#[tokio::test]
 async fn an_idle_compute_stops_and_first_saves_asynchronous_commits() {
     let builder = Cluster::builder().setting("SILT_IDLE_TIMEOUT", "1s");
     let cluster = builder.setting("SILT_POSTGRES_SETTINGS", "wal_writer_delay=10s").start().await;

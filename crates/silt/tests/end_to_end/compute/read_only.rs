@@ -9,7 +9,10 @@ async fn it_has_replayed_just_up_to_its_lsn() {
     main.execute("create table orders as select 1").await;
     let lsn = cluster.lsn("shop/main").await;
     let reader = cluster.connect(&format!("shop/main --at {lsn}")).await;
-    assert_eq!(reader.value("select pg_last_wal_replay_lsn()").await, lsn.to_string());
+    for jit_above_cost in [-1, 0] {
+        reader.execute(&format!("set jit_above_cost = {jit_above_cost}")).await;
+        assert_eq!(reader.value("select pg_last_wal_replay_lsn()").await, lsn.to_string());
+    }
 }
 
 #[tokio::test]

@@ -216,6 +216,8 @@ async fn a_draw_is_logged_while_its_statement_runs_and_also_as_the_first_thing_a
         ("select nextval('tickets')", tickets),
         ("select setval('tickets', 7)", tickets),
         ("select setval('tickets', 9, false)", tickets),
+        ("set jit_above_cost = 0; select nextval('tickets')", tickets),
+        ("set jit_above_cost = 0; select setval('tickets', 20)", tickets),
         (identity, numbers),
         (identity, listed),
         (identity, "select peek()"),

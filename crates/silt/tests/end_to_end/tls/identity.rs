@@ -7,6 +7,8 @@ const SSLINFO: &str = "select ssl_is_used(), ssl_version(), ssl_cipher(), mine.s
 const SETTING: &str = "select current_setting('ssl')";
 const SERVER: &str = "select host(inet_server_addr()) || ':' || inet_server_port()";
 const IDENTIFIER: &str = "select system_identifier from pg_control_system()";
+/// Has Postgres compile every statement, if it was built with that ability.
+const COMPILED: &str = "set jit_above_cost = 0";
 /// Has a parallel worker run the statements that allow it.
 const IN_A_WORKER: &str = "select from set_config(case when current_setting('server_version_num')::int \
     < 160000 then 'force_parallel_mode' else 'debug_parallel_query' end, 'on', false)";
@@ -49,6 +51,7 @@ async fn assert_connections_are_described(builder: silt_testkit::Builder) {
         assert_eq!(*sslinfo, format!("t|{version}|{cipher}|mine"));
         assert!(server.contains(':') && url.contains(server), "{server} is not in {url}");
         assert_eq!(settings, ["on", "on"]);
+        assert_eq!(answers(&url, &[COMPILED, SSLINFO, SERVER]).await, [&sslinfo[..], server]);
     }
 }
 
@@ -83,6 +86,8 @@ async fn postgres_claims_no_tls_in_plain_text_and_names_its_user_and_its_tenant(
     cluster.silt("tenant create other").await;
     let identifier = answers(&url, &[IDENTIFIER]).await;
     assert_eq!(answers(&url, &[IN_A_WORKER, IDENTIFIER]).await, identifier);
+    let in_an_expression = "select (pg_control_system()).system_identifier";
+    assert_eq!(answers(&url, &[COMPILED, in_an_expression]).await, identifier);
     assert_eq!(answers(&cluster.url("shop/fork").await, &[IDENTIFIER]).await, identifier);
     assert_ne!(answers(&cluster.url("other/main").await, &[IDENTIFIER]).await, identifier);
     let export = cluster.dir().join("export");
