@@ -17,7 +17,7 @@ use rustix::io::{Errno, Result};
 
 use crate::extensions::{TRUSTING_LINE, is_trusted};
 use crate::postgres::extensions::{self, CALL_STARTS, Callee, Hooks};
-use crate::postgres::{connection, statements};
+use crate::postgres::{builtins, connection, statements};
 use crate::query_texts;
 use crate::session::Commit;
 
@@ -102,6 +102,7 @@ unsafe extern "C" fn on_function(id: u32) -> bool {
         unsafe { extensions::check_owner_of_function(id) };
     }
     NEXT_HOOKS.wait().1.is_some_and(|next| unsafe { next(id) })
+        || builtins::is_replaced(id)
         || unsafe { connection::may_be_of_sslinfo(id) }
 }
 

@@ -126,16 +126,14 @@ pub fn is_parallel_worker() -> bool {
 /// Whether the wait that is beginning is one that a long result has all the time: for room in the
 /// client's socket, or for another process to do its part of the work.
 pub fn is_routine_wait() -> bool {
-    /// `PG_WAIT_CLIENT` and `PG_WAIT_IPC`, which are in the highest byte of a wait event.
+    /// `PG_WAIT_CLIENT`, `PG_WAIT_IPC` and `PG_WAIT_IO`, which are in the highest byte of a wait event.
     const CLIENT: u32 = 6;
     const IPC: u32 = 8;
-    /// How their names begin. Others of that class, such as `SafeSnapshot`, wait for other sessions.
-    const SHARED_WORK: [&str; 7] =
-        ["BgWorker", "BtreePage", "BufferIO", "ExecuteGather", "Hash", "MessageQueue", "Parallel"];
+    const IO: u32 = 10;
     type Name = extern "C" fn(u32) -> *const c_char;
     static SYMBOLS: OnceLock<Option<(usize, Name)>> = OnceLock::new();
     // SAFETY: these are their types in `wait_event.h`. The variable always points to something, and
-    // the function gives a constant string for each event of this class.
+    // the function gives a constant string for each event of these classes.
     unsafe {
         let find =
             || Some((symbol(c"my_wait_event_info")? as usize, function(c"pgstat_get_wait_event")?));
@@ -143,11 +141,39 @@ pub fn is_routine_wait() -> bool {
         let event = (address as *const *const u32).read().read_volatile();
         match event >> 24 {
             CLIENT => true,
-            IPC => {
-                let name = CStr::from_ptr(name_of(event)).to_bytes();
-                SHARED_WORK.iter().any(|start| name.starts_with(start.as_bytes()))
-            }
+            IPC | IO => is_for_shared_work(CStr::from_ptr(name_of(event)).to_bytes()),
             _ => false,
         }
+    }
+}
+
+/// Other events, such as `SafeSnapshot`, wait for other sessions' transactions.
+fn is_for_shared_work(event: &[u8]) -> bool {
+    /// How the names begin. Postgres 17 changed the case of some letters.
+    const STARTS: [&str; 8] = [
+        "AioIoCompletion",
+        "BgWorker",
+        "BtreePage",
+        "BufferIO",
+        "ExecuteGather",
+        "Hash",
+        "MessageQueue",
+        "Parallel",
+    ];
+    STARTS.iter().any(|start| {
+        event.get(..start.len()).is_some_and(|it| it.eq_ignore_ascii_case(start.as_bytes()))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shared_work_is_known_by_each_versions_names() {
+        let names =
+            ["BufferIO", "BufferIo", "BgWorkerStartup", "BgworkerShutdown", "AioIoCompletion"];
+        assert_eq!(names.map(|it| is_for_shared_work(it.as_bytes())), [true; 5]);
+        assert!(!is_for_shared_work(b"SafeSnapshot") && !is_for_shared_work(b"Buf"));
     }
 }
