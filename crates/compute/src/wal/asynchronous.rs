@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use silt_base::{Error, Lsn, Result};
-use silt_log_client::Writer;
 use tokio::time::{sleep, timeout};
 
 use super::Wal;
