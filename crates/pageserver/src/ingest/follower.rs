@@ -1,18 +1,16 @@
 //! Reads one timeline's committed log for as long as it grows, and again whenever a call waits.
 
 use std::convert::Infallible;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use silt_base::{Error, ErrorKind, Lsn, Membership, Result};
-use silt_log_client::Reader;
 use silt_log_client::members_object::last_ending;
 
 use super::Feed;
-use super::budget::{Fetched, Share};
 use super::decoder::Decoder;
+use super::read_ahead::{Arrival, ReadAhead};
 
 /// A follower that is level lets log gather for this long, unless a call needs it. Otherwise every
 /// commit would wake it, and an acceptor for it.
@@ -59,37 +57,34 @@ impl<'a> Follower<'a> {
         let (mut membership, mut ingested) =
             (self.feed.membership.subscribe(), layers.watch_ingested());
         let start = *ingested.borrow();
-        let mut reader = self.reader(membership.borrow_and_update().clone(), start)?;
+        let mut fetches = self.fetches(membership.borrow_and_update().clone(), start)?;
         let mut decoder = Decoder::new(self.feed.postgres, layers, start, &tenant.ingest_turns);
-        let mut ahead = None;
         loop {
             let position = decoder.position();
-            let mut fetched = tokio::select! {
+            let Arrival { mut fetched, known_commit, has_more } = tokio::select! {
                 biased;
                 _ = ingested.wait_for(|&ingested| ingested != position) => {
                     return Err(Error::conflict("another manifest was adopted"));
                 }
                 _ = membership.changed() => return Err(Error::conflict("the acceptors changed")),
-                Some(fetched) = async { ahead.take() } => fetched,
-                fetched = tenant.ingest_budget.fetch(&mut reader, self.feed.wanted()) => fetched?,
+                arrival = fetches.next() => arrival?,
             };
             let log = std::mem::take(&mut fetched.log);
-            self.feed.known_commit.fetch_max(reader.known_commit().0, Relaxed);
+            self.feed.known_commit.fetch_max(known_commit.0, Relaxed);
             let mut large_record = None;
             if log.is_empty() && self.feed.wanted() != Lsn::ZERO {
                 self.inquire();
             } else if !log.is_empty() {
-                let ingest = decoder.ingest(log);
-                (large_record, ahead) =
-                    read_during(&tenant.ingest_budget, &mut reader, ingest).await?;
+                large_record = fetches.during(decoder.ingest(log), has_more).await?;
                 self.last_needed = Instant::now();
             }
             drop(fetched);
             if let Some(record) = large_record {
                 // It may take hours, and siblings need the tenant's room for log meanwhile.
-                ahead = None;
+                drop(fetches);
                 decoder.ingest_large_record(record).await?;
-                reader = self.reader(membership.borrow_and_update().clone(), decoder.position())?;
+                fetches =
+                    self.fetches(membership.borrow_and_update().clone(), decoder.position())?;
             }
             self.pause = PAUSE_MIN;
             if self.feed.obstacle.lock().take().is_some() {
@@ -100,8 +95,7 @@ impl<'a> Follower<'a> {
                 return Err(Error::conflict("ingest is paused"));
             } else if self.is_dormant() {
                 self.until_needed().await;
-            } else if decoder.position() >= reader.known_commit() && self.feed.wanted() == Lsn::ZERO
-            {
+            } else if !has_more && self.feed.wanted() == Lsn::ZERO {
                 tokio::time::timeout(REST, self.feed.is_awaited.notified()).await.ok();
             }
         }
@@ -120,11 +114,16 @@ impl<'a> Follower<'a> {
         self.last_needed = Instant::now();
     }
 
-    fn reader(&self, membership: Option<Membership>, from: Lsn) -> Result<Reader> {
+    fn fetches(
+        &self,
+        membership: Option<Membership>,
+        from: Lsn,
+    ) -> Result<ReadAhead<'a, Result<Arrival<'a>>>> {
         if membership.is_none() {
             return Err(Error::unavailable("it is not known to have had a writer"));
         }
-        Ok(self.feed.log(membership).reader(from, self.feed.pool.objects.clone()))
+        let reader = self.feed.log(membership).reader(from, self.feed.pool.objects.clone());
+        Ok(ReadAhead::of_log(self.feed, reader))
     }
 
     /// Prepares to follow again after `error`, or gives up.
@@ -190,20 +189,5 @@ impl<'a> Follower<'a> {
             };
             feed.learn(membership.unwrap_or_default().as_ref());
         });
-    }
-}
-
-/// Runs `ingest`, and returns the next of a backlog if that has arrived meanwhile. A read that
-/// fails or is slow is left for the caller to repeat.
-async fn read_during<'a, T>(
-    room: &'a Share,
-    reader: &mut Reader,
-    ingest: impl Future<Output = Result<T>>,
-) -> Result<(T, Option<Fetched<'a>>)> {
-    let (mut ingest, is_behind) = (pin!(ingest), reader.position() < reader.known_commit());
-    tokio::select! {
-        biased;
-        Ok(next) = room.fetch(reader, Lsn::ZERO), if is_behind => ingest.await.map(|done| (done, Some(next))),
-        ingested = &mut ingest => ingested.map(|done| (done, None)),
     }
 }

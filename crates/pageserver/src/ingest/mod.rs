@@ -8,6 +8,7 @@ mod budget;
 mod decoder;
 mod feed;
 mod follower;
+mod read_ahead;
 
 pub(crate) use budget::{IngestBudget, Share};
 pub(crate) use feed::Feed;
