@@ -24,6 +24,9 @@ use crate::metrics::METRICS;
 
 /// After this many records a batch is appended and the thread offered to other timelines.
 const RECORDS_PER_BATCH: u64 = 8192;
+/// Or after this much log. Nothing overlaps the append of a fetch's last batch, so a fetch of wide
+/// rows must be many batches too.
+const LOG_BYTES_PER_BATCH: u64 = 640 << 10;
 /// Work that takes longer is waiting for object storage rather than using a thread.
 const TURN_MAX: Duration = Duration::from_secs(2);
 
@@ -38,6 +41,13 @@ pub(super) struct Decoder<'a> {
 pub(super) struct LargeRecord {
     end: Lsn,
     first_changes: Vec<Change>,
+}
+
+/// Why a batch takes no more records.
+enum BatchEnd {
+    Full,
+    NoMoreLog,
+    Before(LargeRecord),
 }
 
 /// The layers, with the records that are decoded but not appended yet. The rare record that reads
@@ -79,19 +89,18 @@ impl<'a> Decoder<'a> {
             let turn = self.turns.acquire().await.map_err(Error::internal)?;
             // Dropped only after stepping aside, so that the append need not wait for that.
             let _spent = self.pending.earlier_batch.take();
-            let (records, large) = on_turn(turn, self.ingest_batch()).await?;
-            METRICS.ingested_records.inc_by(records);
-            if records < RECORDS_PER_BATCH {
-                return Ok(large);
+            match on_turn(turn, self.ingest_batch()).await? {
+                BatchEnd::Full => step_aside().await,
+                BatchEnd::NoMoreLog => return Ok(None),
+                BatchEnd::Before(large) => return Ok(Some(large)),
             }
-            step_aside().await;
         }
     }
 
-    /// Decodes a batch, and appends it or begins to. Returns what [`Self::decode_batch`] does.
-    async fn ingest_batch(&mut self) -> Result<(u64, Option<LargeRecord>)> {
+    /// Decodes a batch, and appends it or begins to.
+    async fn ingest_batch(&mut self) -> Result<BatchEnd> {
         let decoded = self.decode_batch().await;
-        let is_full = matches!(decoded, Ok((RECORDS_PER_BATCH, None)));
+        let is_full = matches!(decoded, Ok(BatchEnd::Full));
         // The batch before may still have the second turn.
         self.pending.earlier.clone().await?;
         // No turn is free while a sibling waits for one.
@@ -102,22 +111,25 @@ impl<'a> Decoder<'a> {
         decoded
     }
 
-    /// Returns how many records it added to the batch, and the large one that ended it, if any.
-    async fn decode_batch(&mut self) -> Result<(u64, Option<LargeRecord>)> {
-        let mut changes = Vec::new();
-        let mut records = 0;
-        while records < RECORDS_PER_BATCH
-            && let Some(step) = self.ingest.next(&self.pending, &mut changes).await?
-        {
+    async fn decode_batch(&mut self) -> Result<BatchEnd> {
+        let (mut changes, mut records) = (Vec::new(), 0);
+        let full_at = self.ingest.position() + LOG_BYTES_PER_BATCH;
+        let end = loop {
+            if records == RECORDS_PER_BATCH || self.ingest.position() >= full_at {
+                break BatchEnd::Full;
+            }
+            let Some(step) = self.ingest.next(&self.pending, &mut changes).await? else {
+                break BatchEnd::NoMoreLog;
+            };
             if !step.ends_record {
                 self.ingest.discard_log();
-                let large = LargeRecord { end: step.position, first_changes: changes };
-                return Ok((records, Some(large)));
+                break BatchEnd::Before(LargeRecord { end: step.position, first_changes: changes });
             }
             self.pending.batch.get_mut().extend(step.position, changes.drain(..));
             records += 1;
-        }
-        Ok((records, None))
+        };
+        METRICS.ingested_records.inc_by(records);
+        Ok(end)
     }
 
     /// Ingests the record at which [`Self::ingest`] stopped. The log is then needed from its end.
