@@ -76,6 +76,7 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 - [Crowded runs](crowded-runs.md): the slowest runs now arrive together, and neither thrift nor taking turns helped them.
 - [Scans and table rewrites](bulk-work.md): short requests, and memory that need not be touched.
 - [Bulk writes](bulk-writes.md): what a loading backend waited for, and why the log is not minimal.
+- [Reading ahead of ingest](reading-ahead-of-ingest.md): what each MB of a long load costs, fetches that were made twice, and larger syncs.
 - [Cold scans](cold-scans.md): where 50 µs a page go, hints, and confirming pages without reading them.
 - [A page cache that is read without asking](page-cache.md): ranges of LSNs, one list of changes, and fills.
 - [State at every position](state-at-every-position.md): starting anywhere without recovery.

@@ -25,5 +25,8 @@ That needed no second kind of pin in the cache.
 
 **Test.** `old_pages_that_are_read_take_the_place_of_newer_ones_that_are_not` reads a hot set of half the disk again, also after a restart. That took 472 requests, and takes none.
 
+It was checked again on a real cluster, with a shard of 391 MiB that SQL had written, a disk cache of 200 MiB and no cache on the host. New forks scanned its oldest table.
+The first scan read 64 to 66 MB from S3. Each of the next three read 63 to 70 MB before the fix, and under 1 kB with it. After a restart of the page server, one scan read 25 MB, and the next under 1 kB.
+
 **What that brought.** `with_a_quarter_on_the_disk_a_read_makes_at_most_one_request` then failed in 7 runs of 16. A block lay in two chunks, of which one was on the disk and unread, so the other's arrival evicted it.
 A read now marks the chunks that it has before it asks for the rest, and the test passed 24 of 24. The first guess, that only small layers were affected, was wrong.
