@@ -33,6 +33,23 @@ The machine's 32 cores had a load average of 60 to 180. **So no excess was measu
 | Close misses, in a first form that fetched only upwards and up to 512 pages | 127 / 200 | 143 | 3,279 |
 | Both, with the first three options below | 109 / 203 | 137 | 3,936 |
 
+The final code then ran the fleet above, with its seed.
+
+| | Before | After |
+|---|---|---|
+| Misses of all runs, p50 / p90 / worst | 14 / 129 / **1,445** | 24 / 111 / **242** |
+| The same, mean | 67 | 54 |
+| The busiest tenant's waits, mean | 234 | 139 |
+| Of those, in the scanned table; in transaction status | 107; 12 | 29; 6 |
+| The largest tenant's misses, p50 / worst | 59 / 78 | 82 / 111 |
+| Pages asked for and filled in a run | 1,252 and 977 | 1,236 and 1,068 |
+
+**The collapse of a scan is gone, and the usual tail of 100 to 250 is not.** The median and the largest tenant were worse. In the second turn that tenant shared its host's cache with the busiest, and in the first it did not. The machine also had twice the load.
+Those are the likely causes, but one turn cannot show it. In a test, a walk down 1,500 pages waits 21 times in place of 788, and 40 lookups of rows a few pages apart 11 times in place of 56.
+
+**The cost.** A scan with a shorter lead waits more often for pages that are on their way: with a cache of 16 MiB, 35 times for 4,000 pages in place of 12, in one turn each. A streak of close misses fetches up to 256 pages in vain at its end,
+and pages beyond the end of `pg_xact` or `pg_multixact` take room in the cache.
+
 ## What did not help
 
 | Option | Result |
@@ -65,4 +82,5 @@ We chose pacing for larger tables, and for caches that lose them again: their ru
 - **About 40 lookups of rows that nothing predicts**, in a table that the cache cannot hold. The largest tenant has little else. At 2.5 to 3 ms each they take 100 to 120 ms, and only [a page server on the host's machine](forks-beside-their-layers.md) makes them cheaper.
 - **Two waits in five are for pages that are on their way.** A guess can leave only when its leaf has been read, and Postgres wants the page as soon as it has the missed one.
 - A busy tenant's two most used tables and its indexes take 45 MB, and forks that overlap each need their own versions of the changed pages.
+- Placement does not know how full a host's cache is, so two large tenants can share one while another has room.
 - A fill's urgent batches still delay a miss on a slow link, to 8 ms on average.
