@@ -240,9 +240,18 @@ impl Cluster {
             owner.clean(&retention).await.unwrap();
             quiesce().await;
             let listed = owner.clean(&retention).await.unwrap().stored_bytes_after;
+            let runs = || self.servers[0].open[&branch].backlog().runs;
+            let (runs_before, stored) = (runs(), self.world.stored_bytes(self.name(branch)).await);
+            // That cleanup may have made a merge due, whose layers no manifest lists until it ends.
+            quiesce().await;
             // Only while all that is listed exists does another sum of sizes show an orphan.
-            self.assert_intact(branch).await;
-            assert_eq!(self.world.stored_bytes(self.name(branch)).await, listed, "orphans remain");
+            let listed_now = self.assert_intact(branch).await;
+            assert!(stored == listed || runs() < runs_before, "the cleanup left orphans");
+            assert_eq!(
+                self.world.stored_bytes(self.name(branch)).await,
+                listed_now,
+                "orphans remain"
+            );
             self.world.assert_no_part_is_an_orphan(self.name(branch)).await;
             for at in retention.points.into_iter().chain([self.pick_kept(branch)]) {
                 self.check(0, branch, at, &keys).await;
@@ -251,9 +260,11 @@ impl Cluster {
         }
     }
 
-    async fn assert_intact(&self, branch: usize) {
+    /// Returns the bytes of the layers that the branch lists.
+    async fn assert_intact(&self, branch: usize) -> u64 {
         let scrub = scrub_timeline(&self.world.objects, self.name(branch)).await.unwrap();
         assert_eq!(scrub.problems, [""; 0]);
         assert_eq!(scrub_image(&self.world.objects, IMAGE).await.unwrap().problems, [""; 0]);
+        scrub.bytes
     }
 }
