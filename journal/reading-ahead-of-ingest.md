@@ -37,7 +37,20 @@ Old and new ran side by side on that machine, with 600 or 700 MB. The new build 
 That machine starved the page server and Postgres, and not the acceptors. So few fetches were late, and an acceptor seldom had a backlog: the first and the last change should gain more where they are the limit.
 A sync took 1.1 to 2.3 ms there, which at 256 KiB allows 110 to 240 MB/s. With a fetch that takes 3 units of time and an ingest that takes 2, a round took 5 and now takes 3.
 
-**Cost.** Another timeline's first commit after 250 ms, and a fork's election, may wait for a sync of 1 MiB. Behind a backlog of over 1 MiB, an acceptor that has frozen is passed over after 150 ms, not 40.
+**Cost.** Behind a backlog of over 1 MiB, an acceptor that has frozen is passed over after 150 ms, not 40.
+
+## The rate did not move
+
+`far.sh bench bulk --bytes 1500MB --writers 6` then ran in turns on a quiet machine of 32 cores. In the last turn of the new build, the processors waited 47 s for their host.
+
+| MB/s of WAL, three turns | On the disk | With all files in memory |
+|---|---|---|
+| `b6066dac` | 129, 132, 128 | 126, 132, 134 |
+| All three changes | 133, 125, 121 | 130, 129, 119 |
+
+So one branch loads more than release 0.2's 106 MB/s, and misses the goal of 200. No write was slowed for a page server, and the disk makes no difference, so neither ingest nor syncs are the limit at this size.
+That leaves the way from the backends through the host to the acceptors, which was not traced on the quiet machine.
+**The larger syncs were taken out again** (`f2c34bda` has them), since they gained nothing and could delay a neighbour's commit. The other two changes stay, for the bytes and the work that they save.
 
 ## Wrong guesses
 

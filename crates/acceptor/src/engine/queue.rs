@@ -14,10 +14,6 @@ pub const LIGHT_BYTES_MAX: usize = 64 << 10;
 /// A batch stops growing here. A single job may be larger. It is a little less than a compute's
 /// longest write, so that two of those never share a sync that small commits wait for.
 const BATCH_BYTES: usize = 192 << 10;
-/// The same while no other timeline has had log for [`ALONE_AFTER`]. A load is otherwise held to one
-/// small batch for each sync, which is 100 MB a second on a disk that takes 2 ms.
-const LONE_BATCH_BYTES: usize = 1 << 20;
-const ALONE_AFTER: Duration = Duration::from_millis(250);
 /// What a job is taken to add to a batch, besides its log.
 pub const JOB_BYTES: usize = 128;
 /// For this long after a small commit, bulk log leaves the disk idle for half of the time.
@@ -52,23 +48,12 @@ pub struct Queue<Job> {
     last_commit: Option<Instant>,
     /// No bulk batch begins before then.
     rests_until: Option<Instant>,
-    /// The only timeline whose log has been taken since that time.
-    sole_writer: Option<(LogId, Instant)>,
 }
 
 impl<Job> Default for Queue<Job> {
     fn default() -> Self {
-        let (backlogs, turns, last_loader, last_commit, rests_until, sole_writer) =
-            Default::default();
-        Self {
-            backlogs,
-            turns,
-            last_was_bulk: false,
-            last_loader,
-            last_commit,
-            rests_until,
-            sole_writer,
-        }
+        let (backlogs, turns, last_loader, last_commit, rests_until) = Default::default();
+        Self { backlogs, turns, last_was_bulk: false, last_loader, last_commit, rests_until }
     }
 }
 
@@ -113,8 +98,7 @@ impl<Job> Queue<Job> {
         self.last_was_bulk = is_rested && has(true) && !(self.last_was_bulk && has(false));
 
         let (mut batch, mut bytes) = (Vec::new(), 0);
-        let bytes_max = if self.has_lone_writer(now) { LONE_BATCH_BYTES } else { BATCH_BYTES };
-        while bytes < bytes_max
+        while bytes < BATCH_BYTES
             && let Some(id) = self.take_turn(self.last_was_bulk)
         {
             if self.last_was_bulk {
@@ -122,18 +106,9 @@ impl<Job> Queue<Job> {
             } else if self.last_loader != Some(id) && self.backlogs[&id].has_log() {
                 self.last_commit = Some(now);
             }
-            if self.backlogs[&id].has_log() && self.sole_writer.is_none_or(|(last, _)| last != id) {
-                self.sole_writer = Some((id, now));
-            }
-            self.drain(id, &mut batch, &mut bytes, bytes_max);
+            self.drain(id, &mut batch, &mut bytes);
         }
         batch
-    }
-
-    /// Whether all that waits is one timeline's, and no other is likely to commit soon.
-    fn has_lone_writer(&self, now: Instant) -> bool {
-        let is_alone = |(id, since)| now >= since + ALONE_AFTER && self.backlogs.contains_key(&id);
-        self.backlogs.len() == 1 && self.sole_writer.is_some_and(is_alone)
     }
 
     /// The next timeline of that kind. Its tenant goes to the back.
@@ -148,15 +123,9 @@ impl<Job> Queue<Job> {
         id
     }
 
-    fn drain(
-        &mut self,
-        id: LogId,
-        batch: &mut Vec<(LogId, Job)>,
-        bytes: &mut usize,
-        bytes_max: usize,
-    ) {
+    fn drain(&mut self, id: LogId, batch: &mut Vec<(LogId, Job)>, bytes: &mut usize) {
         let backlog = self.backlogs.get_mut(&id).expect("every turn has a backlog");
-        while let Some((size, job)) = backlog.jobs.pop_front_if(|_| *bytes < bytes_max) {
+        while let Some((size, job)) = backlog.jobs.pop_front_if(|_| *bytes < BATCH_BYTES) {
             (backlog.bytes, *bytes) = (backlog.bytes - size, *bytes + size);
             batch.push((id, job));
         }
@@ -222,23 +191,6 @@ mod tests {
         assert_eq!(queue.ready_at(start), Some(start));
         assert_eq!(queue.take_batch(start), [(id(2), "q")]);
         assert_eq!(rest_after_batch(&mut queue, start + COMMITS_EXPECTED_FOR), Duration::ZERO);
-    }
-
-    #[test]
-    fn a_load_has_large_batches_only_while_nobody_else_has_written_lately() {
-        let (mut queue, start) = (Queue::default(), Instant::now());
-        (0..99).for_each(|_| queue.push(id(1), 256 << 10, "L"));
-        let jobs_at = |queue: &mut Queue<_>, quarters: u32| {
-            queue.take_batch(start + ALONE_AFTER * quarters / 4).len()
-        };
-        assert_eq!([0, 3, 4, 5].map(|time| jobs_at(&mut queue, time)), [1, 1, 4, 4]);
-        queue.push(id(2), JOB_BYTES, "a heartbeat");
-        assert_eq!([6, 6].map(|time| jobs_at(&mut queue, time)), [1, 4]);
-        for (bytes, at) in [(JOB_BYTES + 1, 10), (BATCH_BYTES, 20)] {
-            queue.push(id(2), bytes, "a commit");
-            let times = [at, at, at, at + 3, at + 4];
-            assert_eq!(times.map(|time| jobs_at(&mut queue, time)), [1, 1, 1, 1, 4]);
-        }
     }
 
     #[test]
