@@ -36,6 +36,8 @@ struct Content {
     cached: Vec<u8>,
     durable: Vec<u8>,
     dirty_sectors: BTreeSet<usize>,
+    /// The offset of a byte that cannot be read.
+    unreadable: Option<usize>,
 }
 
 impl Content {
@@ -120,6 +122,11 @@ impl BreakableDisk {
         let (content, bit) = (&mut contents[names[name]], 1 << random.random_range(0..8));
         content.cached[offset] ^= bit;
         content.durable[offset] ^= bit;
+    }
+
+    pub fn make_unreadable(&self, name: &str, offset: usize) {
+        let Machine { contents, names, .. } = &mut *self.0.lock();
+        contents[names[name]].unreadable = Some(offset);
     }
 
     pub fn bytes_used(&self) -> u64 {
@@ -217,10 +224,14 @@ impl File for BreakableFile {
         Ok(())
     }
 
-    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+    fn read_from_device(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
         let machine = self.disk.0.lock();
         let range = offset as usize..offset as usize + into.len();
-        let bytes = machine.contents[self.number].cached.get(range);
+        let content = &machine.contents[self.number];
+        if content.unreadable.is_some_and(|offset| range.contains(&offset)) {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        let bytes = content.cached.get(range);
         into.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }

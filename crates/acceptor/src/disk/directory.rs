@@ -86,7 +86,7 @@ impl File for fs::File {
         reserved.inspect_err(|_| drop(self.set_len(before)))
     }
 
-    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+    fn read_from_device(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
         self.read_exact_at(into, offset)
     }
 

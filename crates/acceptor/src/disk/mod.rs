@@ -9,11 +9,15 @@ use std::io;
 use std::sync::Arc;
 
 pub use directory::Directory;
-use silt_base::Error;
+use silt_base::{Error, Result};
 
 /// One flat directory. A change to its names is durable only after [`Disk::sync_names`].
 pub trait Disk: Send + Sync + 'static {
     fn names(&self) -> io::Result<Vec<String>>;
+
+    fn has(&self, name: &str) -> io::Result<bool> {
+        Ok(self.names()?.iter().any(|it| it == name))
+    }
 
     /// Makes an empty file, in place of any file of that name.
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
@@ -36,7 +40,13 @@ pub trait File: Debug + Send + Sync + 'static {
     /// Cuts the file, or extends it with zeros for which space is reserved.
     fn resize(&self, size: u64) -> io::Result<()>;
 
-    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()>;
+    /// Only for [`File::read`].
+    fn read_from_device(&self, offset: u64, into: &mut [u8]) -> io::Result<()>;
+
+    /// Any failure is `Damaged`, since that is how a bad sector shows. The caller checks the bytes.
+    fn read(&self, offset: u64, into: &mut [u8]) -> Result<()> {
+        self.read_from_device(offset, into).map_err(Error::damaged)
+    }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 

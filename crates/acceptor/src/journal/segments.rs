@@ -136,7 +136,7 @@ impl Segments {
     pub(super) fn read_whole(&self, number: u64) -> Result<Vec<u8>> {
         let file = self.file(number)?;
         let mut bytes = vec![0; file.size()? as usize];
-        file.read(0, &mut bytes).map_err(Error::damaged).context(name(number))?;
+        file.read(0, &mut bytes).context(name(number))?;
         Ok(bytes)
     }
 

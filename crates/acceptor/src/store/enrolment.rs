@@ -57,7 +57,7 @@ impl Standing {
 impl Store {
     pub fn past(&self) -> Result<DiskPast> {
         let (is_enrolled, has_catalog_mark) =
-            (self.has_file(NAME)?, self.has_file(catalog_witness::NAME)?);
+            (self.disk.has(NAME)?, self.disk.has(catalog_witness::NAME)?);
         let (tables, first) =
             (self.tables.lock(), LogId { tenant: TenantId(0), timeline: TimelineId(0) });
         let has_timelines = tables.open_timelines().next().is_some()
@@ -74,7 +74,7 @@ impl Store {
     }
 
     pub fn note_enrolled(&self) -> Result<()> {
-        if !self.has_file(NAME)? {
+        if !self.disk.has(NAME)? {
             self.disk.create(NAME)?.sync()?;
             self.disk.sync_names()?;
         }

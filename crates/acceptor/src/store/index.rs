@@ -1,5 +1,6 @@
 //! Every timeline's state as of one position of the journal, in a B-tree on the same disk.
 
+mod backend;
 mod legacy;
 
 use std::io;
@@ -9,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use redb::{BackendError, Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use silt_base::{Context, Error, ErrorKind, Result, TenantId, TimelineId, checksum};
@@ -29,7 +30,6 @@ const UNFINISHED: &str = "unfinished-index";
 const BALLAST: &str = "ballast";
 const BALLAST_BYTES_MIN: u64 = 1 << 20;
 const BALLAST_STEP_MIN: u64 = 64 << 10;
-const CACHE_BYTES: usize = 4 << 20;
 /// A tombstone refuses clients that slept through the deletion. One that may have slept this long
 /// is checked against the catalog instead.
 pub const TOMBSTONE_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
@@ -72,13 +72,15 @@ pub struct Index {
     has_ballast: AtomicBool,
     /// [`FORGOTTEN`] in memory. It rises before a tombstone goes.
     forgotten: AtomicU64,
+    /// How many of the journal's batches the last checkpoint covers.
+    batches: AtomicU64,
     /// Empty only after a failure that stops the node.
     database: RwLock<Option<Database>>,
 }
 
 impl Index {
     pub fn exists(disk: &dyn Disk) -> Result<bool> {
-        Ok(disk.names()?.iter().any(|name| name == NAME))
+        Ok(disk.has(NAME)?)
     }
 
     pub fn create(disk: &Arc<dyn Disk>, summary: &Summary) -> Result<()> {
@@ -89,7 +91,7 @@ impl Index {
         Ok(disk.sync_names()?)
     }
 
-    /// Checks every page first: a flipped bit that hid a timeline would undo its votes.
+    /// No page is used unchecked: a flipped bit that hid a timeline would undo its votes.
     ///
     /// An earlier release's disk is converted before the journal can get an entry that the release
     /// would misread. From then on that release refuses the disk.
@@ -97,14 +99,14 @@ impl Index {
         let file = disk.open(NAME)?;
         let ballast = disk.open(BALLAST).or_else(|_| disk.create(BALLAST))?;
         let database = Some(open_database(file.clone())?).into();
-        let (has_ballast, forgotten) = Default::default();
-        let index = Self { disk, file, ballast, has_ballast, forgotten, database };
+        let (has_ballast, forgotten, batches) = Default::default();
+        let index = Self { disk, file, ballast, has_ballast, forgotten, batches, database };
         index.restore_ballast()?;
         match index.read(|reading| version_in(&reading))? {
             Some(FORMAT) => {}
             Some(legacy::FORMAT_WITHOUT_CLAIMS) => index.commit(legacy::raise_format)?,
             Some(legacy::FORMAT) => {
-                let summary = legacy::decode_summary(&index.stored_summary()?)?;
+                let summary = legacy::decode_summary(&index.with(stored_summary)?)?;
                 index.commit(|database| legacy::convert(database, &summary, unix_time))?;
             }
             Some(other) => {
@@ -116,15 +118,9 @@ impl Index {
         }
         let forgotten = index.forgotten_through()?.unwrap_or_default();
         index.forgotten.store(forgotten.as_secs(), Ordering::SeqCst);
-        let summary = decode(&index.stored_summary()?)?;
+        let summary: Summary = decode(&index.with(stored_summary)?)?;
+        index.batches.store(summary.position.sequence, Ordering::SeqCst);
         Ok((index, summary))
-    }
-
-    fn stored_summary(&self) -> Result<Vec<u8>> {
-        self.read(|reading| {
-            let summary = reading.open_table(SUMMARY)?;
-            Ok(summary.get(())?.map(|found| found.value().to_vec()).unwrap_or_default())
-        })
     }
 
     pub fn get(&self, id: LogId) -> Result<Option<Timeline>> {
@@ -183,7 +179,11 @@ impl Index {
         timelines: &[(LogId, Timeline)],
         occasion: Occasion,
     ) -> Result<()> {
-        self.commit(|database| write(database, summary, timelines, Some(occasion), &self.forgotten))
+        self.commit(|database| {
+            write(database, summary, timelines, Some(occasion), &self.forgotten)?;
+            self.batches.store(summary.position.sequence, Ordering::SeqCst);
+            Ok(())
+        })
     }
 
     /// Gives up the ballast if the disk is too full for `transaction`.
@@ -210,10 +210,22 @@ impl Index {
     }
 
     /// After any failed write, the database refuses all work until it is opened again.
+    ///
+    /// It then takes a damaged checkpoint for a torn one, and goes back to the one before. Only a
+    /// start can make up for that from the journal.
     fn reopen(&self) -> Result<()> {
         let mut database = self.database.write();
         *database = None;
-        *database = Some(open_database(self.disk.open(NAME)?).map_err(Error::internal)?);
+        let reopened =
+            open_database(self.disk.open(NAME)?).map_err(|error| match error.kind() {
+                ErrorKind::Damaged => error,
+                _ => Error::internal(error),
+            })?;
+        let summary = legacy::decode_summary(&guarded(|| stored_summary(&reopened))?)?;
+        if summary.position.sequence < self.batches.load(Ordering::SeqCst) {
+            return Err(Error::damaged("the index has lost its last checkpoint"));
+        }
+        *database = Some(reopened);
         Ok(())
     }
 
@@ -245,11 +257,7 @@ impl Index {
 }
 
 fn open_database(file: Arc<dyn File>) -> Result<Database> {
-    guarded(|| {
-        let mut builder = Database::builder();
-        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        Ok(builder.create_with_backend(Backend(file))?)
-    })
+    guarded(|| backend::open(file))
 }
 
 fn write(
@@ -296,6 +304,11 @@ fn write(
     Ok(writing.commit()?)
 }
 
+fn stored_summary(database: &Database) -> Result<Vec<u8>, redb::Error> {
+    let summary = database.begin_read()?.open_table(SUMMARY)?;
+    Ok(summary.get(())?.map(|found| found.value().to_vec()).unwrap_or_default())
+}
+
 fn version_in(reading: &redb::ReadTransaction) -> Result<Option<u32>, redb::Error> {
     Ok(reading.open_table(VERSION)?.get(())?.map(|found| found.value()))
 }
@@ -312,7 +325,7 @@ fn log_id((tenant, timeline): Key) -> LogId {
     LogId { tenant: TenantId(tenant), timeline: TimelineId(timeline) }
 }
 
-/// Values carry a checksum, because the database checks its own only when it is opened.
+/// With a checksum, for the rows of the index and for the small files beside it.
 pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(value).expect("state is plain data");
     bytes.extend(checksum(&bytes).to_le_bytes());
@@ -339,7 +352,7 @@ fn decode_timeline(bytes: &[u8]) -> Result<Timeline> {
     }
 }
 
-/// The database may panic on a damaged page.
+/// The database may panic on a damaged page as it is opened.
 fn guarded<T>(body: impl FnOnce() -> Result<T, redb::Error>) -> Result<T> {
     let result = catch_unwind(AssertUnwindSafe(body)).map(|result| result.map_err(classify));
     result.unwrap_or_else(|_| Err(Error::damaged("a page makes no sense"))).context("the index")
@@ -353,32 +366,6 @@ fn classify(error: redb::Error) -> Error {
         }
         redb::Error::PreviousIo => Error::busy(error),
         _ => Error::damaged(error),
-    }
-}
-
-#[derive(Debug)]
-struct Backend(Arc<dyn File>);
-
-impl redb::StorageBackend for Backend {
-    fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.0.size()?)
-    }
-
-    fn read(&self, offset: u64, into: &mut [u8]) -> Result<(), BackendError> {
-        Ok(self.0.read(offset, into)?)
-    }
-
-    fn set_len(&self, size: u64) -> Result<(), BackendError> {
-        Ok(self.0.resize(size)?)
-    }
-
-    fn sync_data(&self) -> Result<(), BackendError> {
-        // Whatever the cause, a failed sync must not pass for a mere lack of space.
-        Ok(self.0.sync().map_err(io::Error::other)?)
-    }
-
-    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), BackendError> {
-        Ok(self.0.write(offset, bytes)?)
     }
 }
 

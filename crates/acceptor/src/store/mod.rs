@@ -178,7 +178,7 @@ impl Store {
         if me.node != node {
             return Err(Error::invalid(format_args!("this disk belongs to {}", me.node)));
         }
-        let catalog_witness = CatalogWitness::new(disk.clone());
+        let catalog_witness = CatalogWitness::open(disk.clone())?;
         let (index, segments) =
             (Arc::new(index), Arc::new(Segments::open(disk.clone(), summary.layout)?));
         let opened = Instant::now();

@@ -140,7 +140,7 @@ impl Reading {
         mut take: impl FnMut(Entry, Range<Lsn>, &[u8]),
     ) -> Result<()> {
         scratch.resize(extent.span.length as usize, 0);
-        file.read(extent.span.start.offset.into(), scratch).map_err(Error::damaged)?;
+        file.read(extent.span.start.offset.into(), scratch)?;
         let mut next = extent.log.start;
         for entry in journal::entries(scratch, extent.span.start) {
             let entry = Entry::decode(entry?.1)?;

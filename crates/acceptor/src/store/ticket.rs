@@ -48,7 +48,7 @@ impl Store {
     /// See [`Recovery::note_ticket_spent`].
     pub fn note_ticket_spent(&self, is_by_us: bool) -> Result<()> {
         self.change_ticket(|recovery| recovery.note_ticket_spent(is_by_us))?;
-        if self.has_file(OPENED)? {
+        if self.disk.has(OPENED)? {
             self.disk.remove(OPENED)?;
             self.disk.sync_names()?;
         }
@@ -66,11 +66,11 @@ impl Store {
     /// Takes in the file, if there is one. `tables` must be suspect. The file proves nothing if it is torn,
     /// or ahead of a journal that was copied before it.
     pub(super) fn open_ticket_file(&self, tables: &mut Tables) -> Result<()> {
-        let is_first_start = self.has_file(NAME)?;
+        let is_first_start = self.disk.has(NAME)?;
         if is_first_start {
             self.disk.rename(NAME, OPENED)?;
             self.disk.sync_names()?;
-        } else if !self.has_file(OPENED)? {
+        } else if !self.disk.has(OPENED)? {
             return Ok(());
         }
         let file = self.disk.open(OPENED)?;
@@ -84,9 +84,5 @@ impl Store {
             tables.recovery.inherit(left, ticket);
         }
         Ok(())
-    }
-
-    pub(super) fn has_file(&self, name: &str) -> Result<bool> {
-        Ok(self.disk.names()?.iter().any(|it| it == name))
     }
 }

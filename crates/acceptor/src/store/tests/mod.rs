@@ -1,6 +1,7 @@
 //! The store on a breakable disk, driven by hand.
 
 mod crashes;
+mod damage;
 mod futures;
 mod places;
 mod regressions;
