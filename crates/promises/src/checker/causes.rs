@@ -25,8 +25,8 @@ const REPAIR: Duration = Duration::from_secs(60);
 const ORDERLY: [FaultKind; 3] = [RollingRestart, Drain, Retirement];
 /// These take down more nodes than they name.
 const SWEEPING: [FaultKind; 4] = [UnwitnessedOldDisk, PowerLoss, OldCatalog, LostDisks];
-const DISK_LOSSES: [FaultKind; 5] =
-    [EmptyDisk, OldDisk, UnwitnessedOldDisk, FlippedBits, LostDisks];
+const DISK_LOSSES: [FaultKind; 6] =
+    [EmptyDisk, OldDisk, UnwitnessedOldDisk, FlippedBits, DamagedAcceptor, LostDisks];
 /// The record does not say from whom the node was cut.
 const CUTS: [FaultKind; 3] = [Partition, OneWayPartition, PacketLoss];
 

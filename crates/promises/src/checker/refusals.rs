@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::chains::{Chains, Write};
 use super::{Promise, Verdict};
-use crate::record::FaultKind::{DamagedCatalog, DamagedObjects, FlippedBits};
+use crate::record::FaultKind::{DamagedAcceptor, DamagedCatalog, DamagedObjects, FlippedBits};
 use crate::record::*;
 
 /// How Silt, and Postgres's error codes, say that data is damaged.
@@ -58,7 +58,8 @@ fn judge_error(span: Span, doing: &str, error: &str, faults: &[Fault], verdict: 
         let complaint = format_args!("could not {doing}: {error}");
         verdict.expect(Promise::ExactReads, false, span, complaint);
     } else if shows(&DAMAGE_SIGNS) {
-        let has_cause = is_touched(span, &[DamagedObjects, DamagedCatalog, FlippedBits], faults);
+        let damage = [DamagedObjects, DamagedCatalog, DamagedAcceptor, FlippedBits];
+        let has_cause = is_touched(span, &damage, faults);
         let complaint = format_args!("nothing was damaged, yet could not {doing}: {error}");
         verdict.expect(Promise::ServiceReturns, has_cause, span, complaint);
     }

@@ -93,6 +93,16 @@ fn set_size(node: &Node, bytes: u64) -> Result<()> {
     mount_remount(&node.disk, MountFlags::empty(), format!("size={bytes}")).map_err(Error::internal)
 }
 
+/// As an operator does, since an acceptor keeps only so many.
+pub fn delete_what_was_given_up(node: &Node) -> Result<()> {
+    for entry in fs::read_dir(node.dir()).into_iter().flatten().flatten() {
+        if entry.file_name().to_string_lossy().starts_with("given-up") {
+            fs::remove_dir_all(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
 /// One bit of one file.
 pub struct Flip {
     file: File,

@@ -38,16 +38,17 @@ use crate::record::Recorder;
 
 /// Dealt like cards, so that a short run meets most kinds. Others come only when they are asked for.
 #[rustfmt::skip]
-const DECK: [FaultKind; 38] = [
+const DECK: [FaultKind; 40] = [
     AimedKill, AimedKill, AimedPause, AimedPause,
     Kill, Kill, Kill, Kill, Pause, Pause, Pause, Slow, Partition, Partition, OneWayPartition,
     OneWayPartition, PacketLoss, EmptyDisk, EmptyDisk, OldDisk, FullDisk, FullDisk, FlippedBits,
     FlippedBits, DamagedObjects, SkewedClock, NoMajority, Blackout, Retirement, Retirement,
     DamagedCatalog, OldDisk, UnwitnessedOldDisk, OldCatalogMember, LostMount, LostMount,
-    SkewedClock, CutFromHosts,
+    SkewedClock, CutFromHosts, DamagedAcceptor, DamagedAcceptor,
 ];
-const NEEDS_ISOLATION: [FaultKind; 6] =
-    [Partition, OneWayPartition, PacketLoss, CutFromHosts, FullDisk, LostMount];
+/// A damaged acceptor may dial any address, so it too needs a network of its own.
+const NEEDS_ISOLATION: [FaultKind; 7] =
+    [Partition, OneWayPartition, PacketLoss, CutFromHosts, FullDisk, LostMount, DamagedAcceptor];
 /// These have a round to themselves. Some strike many nodes, or are judged by what goes on despite
 /// them. And etcd would copy a damaged or old member to one that lags.
 const SOLITARY: [FaultKind; 6] =
@@ -133,6 +134,10 @@ impl<'a> Dealer<'a> {
         let frail = |kind| cluster.of(kind).take(1);
         let disposable = || cluster.of(Kind::Pageserver).chain(cluster.of(Kind::Compute));
         let weighted = frail(Kind::Acceptor).chain(frail(Kind::Acceptor)).chain(disposable());
+        // Earlier releases' acceptors may take damage for a timeline that they never heard of.
+        let is_checked = |node: &&Node| {
+            node.kind != Kind::Acceptor || *node.program.lock() == cluster.command_line
+        };
         match kind {
             EmptyDisk => weighted.chain(frail(Kind::Etcd)).collect(),
             OldDisk => weighted.collect(),
@@ -148,7 +153,8 @@ impl<'a> Dealer<'a> {
                 let has_spare = cluster.of(Kind::Acceptor).count() > MEMBERS.into();
                 cluster.of(Kind::Acceptor).filter(|_| has_spare).chain(disposable()).collect()
             }
-            FlippedBits => weighted.chain(cluster.of(Kind::Compute)).collect(),
+            FlippedBits => weighted.filter(is_checked).chain(cluster.of(Kind::Compute)).collect(),
+            DamagedAcceptor => frail(Kind::Acceptor).filter(is_checked).collect(),
             UnrecordedCrash => disposable().collect(),
             DamagedObjects | LostMount => cluster.of(Kind::Objects).collect(),
             NoMajority => cluster.of(Kind::Acceptor).skip(1).collect(),

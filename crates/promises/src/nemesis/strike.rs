@@ -78,6 +78,7 @@ impl<'a> Strike<'a> {
             FaultKind::CutFromHosts => self.cut_from_hosts().await?,
             FaultKind::FullDisk => Some(self.fill_the_disk().await?),
             FaultKind::FlippedBits => self.flip_bits().await?,
+            FaultKind::DamagedAcceptor => Some(self.damage_the_acceptor().await?),
             FaultKind::DamagedCatalog => Some(self.damage_the_catalog().await?),
             FaultKind::Retirement | FaultKind::Drain => self.drain().await?,
             FaultKind::DamagedObjects => Some(self.damage_objects().await?),
@@ -306,6 +307,22 @@ impl<'a> Strike<'a> {
             self.node.start()?;
         }
         Ok(Some(Span::since(start)))
+    }
+
+    /// It restarts first, so that it has no page of its index in memory. It runs on with the damage,
+    /// and then starts from what is left.
+    async fn damage_the_acceptor(&mut self) -> Result<Span> {
+        let start = now();
+        self.node.kill().await;
+        disk::delete_what_was_given_up(self.node)?;
+        self.node.start()?;
+        sleep(SETTLE).await;
+        let bits = *BITS_PER_FILE.choose(&mut self.random).expect("there are some");
+        disk::flip_bits(self.node, usize::MAX, bits, &mut self.random);
+        self.hold(None).await;
+        self.kill(&[self.node], Some(Duration::ZERO)).await?;
+        sleep(SETTLE).await;
+        Ok(Span::since(start))
     }
 
     /// The member runs on with the damage, and then starts from it. It never repairs itself.

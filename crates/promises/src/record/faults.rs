@@ -40,6 +40,8 @@ pub enum FaultKind {
     CutFromHosts,
     FullDisk,
     FlippedBits,
+    /// Bits flip in every file of one acceptor, which must mend or replace its disk by itself.
+    DamagedAcceptor,
     DamagedObjects,
     /// Bits flip on the disk of one member of etcd, which serves from it and is then replaced.
     DamagedCatalog,
