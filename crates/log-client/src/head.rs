@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use silt_base::{Generation, Lsn, Member, Result, Term};
 use silt_consensus::quorum::{self, Statuses};
-use silt_consensus::{Goal, Status, TermLsn, UnsavedCommits, WriterNews};
+use silt_consensus::{Goal, Status, TermLsn, UnsavedCommits, WRITER_SILENCE, WriterNews};
 
 use crate::Log;
 
@@ -27,6 +27,8 @@ pub struct Head {
     /// Whether a quorum remembers a writer. Otherwise `silence` may be only the age of processes that
     /// have just become members.
     pub is_silence_witnessed: bool,
+    /// Whether a quorum follows a writer that it has just heard.
+    pub has_live_writer: bool,
 }
 
 impl From<Lsn> for Head {
@@ -41,6 +43,7 @@ impl From<Lsn> for Head {
             generation,
             silence,
             is_silence_witnessed: false,
+            has_live_writer: false,
         }
     }
 }
@@ -102,7 +105,10 @@ impl Log {
         let with_author = Some(operation.term_lsn()).filter(|it| it.position == position);
         let remembers =
             |it: &Member| statuses.get(it).is_some_and(|it| it.news != WriterNews::UNKNOWN);
+        let is_led = |it: &Status| it.history.term() > Term(0) && it.silence < WRITER_SILENCE;
+        let hears_writer = |it: &Member| remembers(it) && statuses.get(it).is_some_and(is_led);
         Ok(Head {
+            has_live_writer: quorum::is_reached(operation.membership(), statuses, hears_writer),
             saved: with_author.unwrap_or(position.into()),
             unsaved: UnsavedCommits::beyond(position, operation.membership(), statuses),
             has_unlogged_changes: statuses.values().any(|it| it.news.has_unlogged_changes()),

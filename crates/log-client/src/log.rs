@@ -50,6 +50,7 @@ impl Acceptors {
             start: timeline.start,
             membership: Arc::new(Mutex::new(timeline.membership.clone().map(Arc::new))),
             patience: PATIENCE,
+            floor: Lsn::ZERO,
             lanes: None,
             check: None,
         }
@@ -71,6 +72,7 @@ pub struct Log {
     pub(crate) start: Lsn,
     membership: Arc<Mutex<Option<Arc<Membership>>>>,
     patience: Duration,
+    floor: Lsn,
     pub(crate) lanes: Option<Arc<Lanes>>,
     check: Option<GoalCheck>,
 }
@@ -80,6 +82,12 @@ impl Log {
     #[must_use]
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// For a caller that knows how far the WAL was uploaded. No head or new term lies below that.
+    #[must_use]
+    pub fn with_floor(self, floor: Lsn) -> Self {
+        Self { floor, ..self }
     }
 
     /// Has a writer read its acknowledgements on `lanes`, where none waits for a long task of the
@@ -389,7 +397,8 @@ impl Log {
             rand::random(),
             now(),
         )
-        .deposing_through(deposes_through);
+        .deposing_through(deposes_through)
+        .with_floor(self.floor);
         let (replies, mut inbox) = mpsc::channel(QUEUED_REPLIES_MAX);
         let mut refusing = BTreeSet::new();
         let (wait, mut rounds) = (Wait::begin(), 0);

@@ -1,9 +1,10 @@
 //! What one misconfigured acceptor says is never final while the other two can answer.
 
 use std::fs;
+use std::time::Duration;
 
 use silt_base::{ErrorKind, Lsn};
-use silt_log_client::archive;
+use silt_log_client::{WriterOptions, archive};
 
 use crate::group::{Group, START, Timeline, until};
 
@@ -86,4 +87,22 @@ async fn a_laggard_that_alone_answers_does_not_hide_the_archive() {
         archive::put(&objects, timeline.tenant, timeline.spec.id, behind, missed.clone().into());
     put.await.unwrap();
     assert!(timeline.log.reader(behind, objects).read(behind + 100).await.unwrap() == missed);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_majority_that_ends_below_the_floor_decides_nothing_without_the_third() {
+    let mut group = Group::start(LIMIT).await;
+    let timeline = group.timeline();
+    let end = group.leave_tail(0, &timeline, 1).await;
+    group.stop_node(0).await;
+    let log = timeline.log.clone().with_floor(end);
+    let impatient = log.clone().with_patience(Duration::from_secs(1));
+    let (head, writer) = tokio::join!(impatient.head(), impatient.elect(WriterOptions::default()));
+    assert_eq!(
+        [head.err(), writer.err()].map(|it| it.unwrap().kind()),
+        [ErrorKind::Unavailable; 2]
+    );
+
+    group.start_node(0);
+    assert_eq!(log.elect(WriterOptions::default()).await.unwrap().1, end);
 }

@@ -61,6 +61,7 @@ pub struct OperationOutcome {
 pub struct QuorumOperation {
     goal: Goal,
     deposes_through: Option<Term>,
+    floor: Lsn,
     peers: Peers,
     seed: u64,
     patience: Duration,
@@ -99,6 +100,7 @@ impl QuorumOperation {
         let mut operation = Self {
             goal,
             deposes_through: None,
+            floor: Lsn::ZERO,
             peers: Peers::new(start, membership, matches!(goal, Goal::Lead | Goal::Depose)),
             seed,
             patience,
@@ -131,6 +133,13 @@ impl QuorumOperation {
     #[must_use]
     pub fn deposing_through(self, term: Option<Term>) -> Self {
         Self { deposes_through: term, ..self }
+    }
+
+    /// `floor` was saved before the operation began. Members that end below it have lost WAL, so
+    /// they make no head and no term without another.
+    #[must_use]
+    pub fn with_floor(self, floor: Lsn) -> Self {
+        Self { floor, ..self }
     }
 
     /// Once there is a result, only the last requests remain to be sent.
@@ -195,8 +204,8 @@ impl QuorumOperation {
             self.horizon = self.horizon.max(reply.status.end);
         }
         let peers = &self.peers;
-        if let Some(won) = self.election.as_mut().and_then(|election| election.count(peers, reply))
-        {
+        let won = self.election.as_mut().and_then(|election| election.count(peers, reply));
+        if let Some(won) = won.filter(|won| won.history.term_start() >= self.floor) {
             self.won =
                 Some(ElectionResult { sealed: won.sealed || self.goal == Goal::Seal, ..won });
             self.election = None;
@@ -316,7 +325,7 @@ impl QuorumOperation {
     }
 
     fn is_head_proven(&self) -> bool {
-        self.ceiling.is_some_and(|ceiling| self.saved.position >= ceiling)
+        self.ceiling.is_some_and(|ceiling| self.saved.position >= ceiling.max(self.floor))
     }
 
     fn is_handed_over(&self, now: Duration) -> bool {
@@ -407,6 +416,9 @@ impl QuorumOperation {
             Error::unavailable(format_args!(
                 "no majority of acceptors ({heard} of {all} answer); {known}{suspects}"
             ))
+        } else if self.peers.statuses().values().all(|it| it.end < self.floor) {
+            let floor = self.floor;
+            Error::unavailable(format_args!("the acceptors that answer lack WAL up to {floor}"))
         } else if self.awaits_room() {
             Error::busy(format_args!("the acceptors' disks are full; {known}"))
         } else {

@@ -61,6 +61,9 @@ pub struct ComputeSpec {
     pub may_decline: bool,
     /// A hint that the timeline has no WAL yet, so its first pages can be read during the election.
     pub is_first_writer: bool,
+    /// How far any shard had uploaded the timeline's own WAL, or zero. A writer starts no lower.
+    #[serde(default)]
+    pub uploaded: Lsn,
     /// An old catalog could still undo its branch, so it answers no session before `admit_clients`.
     pub awaits_announcement: bool,
     /// Silt 0.1 made the tenant, and may have left BRIN indexes that miss rows.

@@ -3,10 +3,10 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use silt_base::{BootId, ClusterVersion, Lineage, Result, Term, planted};
-use silt_wire::Principal;
+use silt_base::{BootId, ClusterVersion, Lineage, Lsn, Result, Term, planted};
 use silt_wire::protocol::compute::ComputeSpec;
 use silt_wire::protocol::pages::Routes;
+use silt_wire::{ComputeMode, Principal};
 
 use super::Waker;
 use super::plan::{ComputeConfig, ComputePlan};
@@ -22,14 +22,16 @@ pub struct Storage {
     pub lineage: Arc<Lineage>,
     pub routes: Routes,
     is_from_0_1: bool,
+    uploaded: Lsn,
 }
 
 impl Storage {
-    /// `ancestry` is that of the plan's timeline.
+    /// `ancestry` is that of the plan's timeline, which has uploaded nothing.
     pub fn new(plan: &ComputePlan, ancestry: &Ancestry, routes: Routes) -> Self {
         let shard_count = plan.shards.count;
         let lineage = Lineage { shard_count, ..Arc::unwrap_or_clone(ancestry.lineage()) };
-        Self { lineage: Arc::new(lineage), routes, is_from_0_1: ancestry.is_from_0_1() }
+        let (is_from_0_1, uploaded) = (ancestry.is_from_0_1(), Lsn::ZERO);
+        Self { lineage: Arc::new(lineage), routes, is_from_0_1, uploaded }
     }
 
     /// No decision depends on this, so it can be read beside the commit.
@@ -39,8 +41,15 @@ impl Storage {
         plan: ComputePlan,
     ) -> Result<Self> {
         let routes = shards.routes(plan.timeline.tenant.id);
-        let (ancestry, routes) = tokio::try_join!(history.ancestry(&plan.timeline), routes)?;
-        Ok(Self::new(&plan, &ancestry, routes))
+        let uploaded = async {
+            match plan.mode == ComputeMode::Writer && plan.first_members().is_none() {
+                true => history.uploaded(&plan.timeline).await,
+                false => Ok(Lsn::ZERO),
+            }
+        };
+        let (ancestry, routes, uploaded) =
+            tokio::try_join!(history.ancestry(&plan.timeline), routes, uploaded)?;
+        Ok(Self { uploaded, ..Self::new(&plan, &ancestry, routes) })
     }
 }
 
@@ -56,7 +65,7 @@ impl Waker {
         &self,
         version: ClusterVersion,
         plan: &ComputePlan,
-        Storage { lineage, routes, is_from_0_1 }: Storage,
+        Storage { lineage, routes, is_from_0_1, uploaded }: Storage,
         StartOptions { may_decline, awaits_announcement }: StartOptions,
     ) -> Result<ComputeSpec> {
         // These name every field, so that a new one cannot be left out of the message.
@@ -88,6 +97,7 @@ impl Waker {
             released_claim: Term(0),
             may_decline,
             is_first_writer: plan.first_members().is_some(),
+            uploaded,
             awaits_announcement,
             is_from_0_1,
             controller_boot: *BOOT,

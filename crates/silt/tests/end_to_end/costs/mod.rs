@@ -30,7 +30,7 @@ const COSTS: &[Row] = &[
 
     ("a fork at an LSN",                    [     1,      4,      0,   1,   0,      0]),
 
-    ("a fork of a branch that sleeps",      [     2,      4,      0,   0,   0,      0]),
+    ("a fork of a branch that sleeps",      [     2,      5,      0,   0,   0,      0]),
 
     ("a first connection",                  [     6,      7,      0,   6,  10,     56]),
 

@@ -4,6 +4,7 @@ mod ancestors;
 mod credentials;
 mod disks;
 mod durability;
+mod floors;
 mod last_copy;
 mod late_commits;
 mod ledger;
