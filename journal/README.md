@@ -36,6 +36,7 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 - [Finding the head](head.md): a fork that needs no word from the writer.
 - [The acceptor's commit path](acceptor-commit-path.md): segments, threads and batches.
 - [The acceptor's disk](acceptor-disk.md): one journal, an index, and disks that fill or lie.
+- [What an acceptor reads back](checked-reads.md): every file, and what checks it while the acceptor runs.
 - [Enrolled disks](enrolled-disks.md): telling a disk that a restore undid from one that an old catalog lacks.
 - [Trimming](trimming.md): the log waits for object storage, and never for a laggard.
 - [Disks that come back](disks-that-come-back.md): how 0.1 lost commits, why no check saw it, and rescuing a branch.
