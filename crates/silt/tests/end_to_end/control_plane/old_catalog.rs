@@ -46,7 +46,9 @@ impl Shop {
         } else {
             fs::remove_dir_all(cluster.dir().join("objects/catalog-editions")).unwrap();
             for acceptor in FIRST.iter().chain(&LATER) {
-                fs::remove_file(cluster.dir_of(acceptor).join("journal/catalog-mark")).ok();
+                for file in ["catalog-mark", "catalog-mark-used"] {
+                    fs::remove_file(cluster.dir_of(acceptor).join("journal").join(file)).ok();
+                }
             }
         }
         silt_testkit::run(&mut start).await.success();
