@@ -35,3 +35,11 @@ for a merge between two of its sections, while later runs are merged in sections
 | erasures are ten times rarer too, and every key is read after each round | 18 |
 
 Our wrong guess was that more stalls would do. Most of the damage was done and then hidden, by a later image or erasure of the same key.
+
+## What 1,500 such histories found
+
+None read a wrong value. Three counted orphans while a merge was under way that the last cleanup had made due, which was the test's fault.
+
+One, seed 599, took over ten minutes and was ended. A tenth of its requests failed, and in the formats of 0.3 a merge has no sections, so two large merges never succeeded.
+They were repeated several times a second, although each failure pauses for five. By our reading, each failure sets a timer of its own, and each timer can start both merges again.
+That is open. The test on real threads has no such histories, since it could meet this one by luck.
