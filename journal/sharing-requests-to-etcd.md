@@ -45,3 +45,16 @@ that transaction lost at nearly every tick, the marks stayed, and other controll
 With a backlog of tasks, new ones do not wait.
 
 **Taken out again.** Reads no longer share requests, nor wait for ticks, because [that crashed etcd 3.5](bugs/shared-reads-crashed-etcd.md). So the figures for reads above no longer hold. Commits still share.
+
+**Counted again**, from the log of a single member of etcd, for 30 runs at 6,000 an hour with one controller, less the same cluster without runs. It is one turn, on a busy machine.
+A run made 22 reads and 14 transactions. With three members most reads are made twice, and each transaction adds one. So the goal is still missed.
+
+| Transactions a run | For |
+|---|---|
+| 4.9 | acceptors' marks, which they store at once whenever they become busy, and once a second while they stay so |
+| 3.0 | the fork and the deletion's two steps |
+| 3.0 | raises |
+| 2.4 | the announcement, the reclaim and the end of the lease |
+| 0.9 | tasks and confirmed changes, which share requests |
+
+Of the reads, 5.4 are of the edition and the raises, mostly the check after each copy to object storage. Slots take 3.3, timelines 2.8, and no other table more than 2.

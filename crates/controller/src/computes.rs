@@ -11,7 +11,8 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::FutureExt;
+use futures::future::{OptionFuture, join_all, try_join_all};
 use silt_api::Timestamp;
 use silt_base::{BootId, ComputeId, Error, ErrorKind, Lsn, NodeName, Result, TenantId, TimelineId};
 use silt_log_client::Head;
@@ -21,7 +22,7 @@ use silt_wire::{Dialer, Role};
 
 pub use self::lost_readers::stray_readers;
 pub use self::stops::Unlogged;
-use crate::cluster::{Nodes, Shards};
+use crate::cluster::{LastMoves, Nodes, Shards};
 use crate::history;
 use crate::rows::{self, Compute, Key, Row, Rows, Slot, Timeline, Transaction};
 
@@ -266,8 +267,11 @@ impl Computes {
             ended: ended.iter().copied().collect(),
             at: Timestamp::now(),
         };
-        let (recorded, ()) = tokio::try_join!(
+        let last_moves =
+            OptionFuture::from((!running.is_empty()).then(|| self.shards.last_moves()));
+        let (recorded, last_moves, ()) = tokio::try_join!(
             self.rows.all(Compute::on(host)),
+            last_moves.map(Option::transpose),
             self.withdraw_declaration(host, boot)
         )?;
         let (gone, leased): (Vec<_>, Vec<_>) =
@@ -279,9 +283,11 @@ impl Computes {
         };
         try_join_all(gone.iter().map(end_lease)).await?;
 
+        let Some(last_moves) = last_moves else { return Ok(Vec::new()) };
         let tenants: HashMap<ComputeId, TenantId> =
             leased.iter().map(|compute| (compute.id, compute.timeline.tenant)).collect();
-        let advice = self.advice_by_tenant(tenants.values().copied().collect()).await?;
+        let advice =
+            self.advice_by_tenant(tenants.values().copied().collect(), &last_moves).await?;
         let advise =
             |id| tenants.get(id).map_or(ComputeAdvice::Stop, |tenant| advice[tenant].clone());
         Ok(running.iter().map(advise).collect())
@@ -313,13 +319,14 @@ impl Computes {
     async fn advice_by_tenant(
         &self,
         tenants: HashSet<TenantId>,
+        last_moves: &LastMoves,
     ) -> Result<HashMap<TenantId, ComputeAdvice>> {
         // One tenant for each report, and a hash set's first is a different one each time.
         if let Some(&any) = tenants.iter().next() {
             self.shards.relieve_beside(any);
         }
         let advise = |tenant| async move {
-            match self.shards.routes(tenant).await {
+            match self.shards.routes_as_of(last_moves, tenant).await {
                 Ok(routes) => Ok((tenant, ComputeAdvice::Continue { routes })),
                 Err(error) if error.kind() == ErrorKind::NotFound => {
                     Ok((tenant, ComputeAdvice::Stop))

@@ -7,6 +7,7 @@ mod offload;
 mod recovery;
 mod repair;
 mod reports;
+mod schedule;
 mod ticket;
 mod trim;
 mod vouching;

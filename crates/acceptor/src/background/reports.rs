@@ -1,7 +1,6 @@
 //! Tells a controller which timelines hold log here, and acts on its advice.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -13,16 +12,10 @@ use tokio::sync::mpsc::Sender;
 use tokio::time::sleep;
 
 use super::BackgroundTasks;
+use super::schedule::{Schedule, TICK, Urgency};
 use crate::metrics::METRICS;
-use crate::store::{Holding, LogId, Task};
+use crate::store::{Holding, Task};
 
-const TICK: Duration = Duration::from_millis(250);
-/// How often a timeline is reported: while it is large, while it is old, and otherwise. The last
-/// finds the deletions and membership changes that happened while we were away.
-const LARGE_INTERVAL: Duration = TICK;
-const OLD_INTERVAL: Duration = Duration::from_secs(1);
-const QUIET_INTERVAL: Duration = Duration::from_secs(15);
-const REPORTS_PER_CALL: usize = 1000;
 const LARGEST_SHOWN: usize = 5;
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const HEAD_PATIENCE: Duration = Duration::from_secs(1);
@@ -31,7 +24,7 @@ const FILLING_PERCENT: u64 = 25;
 
 impl BackgroundTasks {
     pub(super) async fn report_logs(&self, trims: Sender<(Holding, Lsn)>) -> Result<()> {
-        let mut last_reported: HashMap<LogId, Instant> = HashMap::new();
+        let mut schedule = Schedule::new();
         loop {
             sleep(TICK).await;
             let now = Instant::now();
@@ -41,19 +34,16 @@ impl BackgroundTasks {
             let large = self.large_bytes(log_bytes / holdings.len().max(1) as u64);
             self.publish_largest(&mut holdings, large);
 
-            let (before, mut due) = (std::mem::take(&mut last_reported), Vec::new());
-            for holding in holdings {
-                let (interval, wants_upload) = self.urgency(&holding, large);
-                let last = before.get(&holding.id).copied().unwrap_or(now);
-                let is_due = now >= last + interval && self.engine.store.standing.belongs();
-                last_reported.insert(holding.id, if is_due { now } else { last });
-                due.extend(is_due.then_some((holding, wants_upload)));
-            }
-            for batch in due.chunks(REPORTS_PER_CALL) {
-                if let Err(error) = self.report(batch, &trims).await {
-                    tracing::debug!(%error, "cannot report logs");
-                    break;
-                }
+            let rate = |holding: Holding| {
+                let (urgency, wants_upload) = self.urgency(&holding, large);
+                (holding.id, urgency, (holding, wants_upload))
+            };
+            if self.engine.store.standing.belongs()
+                && let due = schedule.take_due(holdings.into_iter().map(rate).collect(), now)
+                && !due.is_empty()
+                && let Err(error) = self.report(&due, &trims).await
+            {
+                tracing::debug!(%error, "cannot report logs");
             }
         }
     }
@@ -63,20 +53,19 @@ impl BackgroundTasks {
         self.options.log_upload_size.min(if is_filling { average } else { u64::MAX })
     }
 
-    /// How often to report a timeline, and whether to ask for its upload.
-    fn urgency(&self, holding: &Holding, large: u64) -> (Duration, bool) {
-        if holding.bytes() >= large.max(1) {
-            (LARGE_INTERVAL, true)
-        } else if holding.age >= self.options.log_upload_age
+    /// How soon to report a timeline, and whether to ask for its upload.
+    fn urgency(&self, holding: &Holding, large: u64) -> (Urgency, bool) {
+        let is_old = holding.age >= self.options.log_upload_age
             || holding.offloaded > Lsn::ZERO
-            || self.is_former_member(holding)
-        {
-            (OLD_INTERVAL, true)
+            || self.is_former_member(holding);
+        if holding.bytes() >= large.max(1) {
+            (Urgency::Large(holding.bytes()), true)
         } else if holding.status.membership.successors.is_some() {
-            // Commits need more acceptors until we hear of the ending, whose announcement may be lost.
-            (OLD_INTERVAL, false)
+            (Urgency::Moving, is_old)
+        } else if is_old {
+            (Urgency::Old(holding.age), true)
         } else {
-            (QUIET_INTERVAL, false)
+            (Urgency::Quiet, false)
         }
     }
 

@@ -11,6 +11,7 @@ mod enrolment;
 mod host_names;
 pub mod hosts;
 mod known;
+mod known_owners;
 mod marks;
 mod memberships;
 mod nodes;
@@ -25,6 +26,7 @@ mod skew;
 mod stand_ins;
 
 pub use clocks::Clocks;
+pub use known_owners::LastMoves;
 pub use marks::Marks;
 pub use memberships::{Memberships, crowding, set_membership, unindex};
 pub use nodes::{Nodes, require_nodes};

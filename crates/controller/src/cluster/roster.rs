@@ -22,7 +22,7 @@ pub const NODES_HEARD: &str = "nodes_heard";
 
 /// A node that starts more often than this without serving counts as silent until it serves.
 const STARTS_MAX: u32 = 3;
-const TENANTS_REMEMBERED: usize = 1 << 16;
+pub(super) const TENANTS_REMEMBERED: usize = 1 << 16;
 
 /// How many nodes a controller says that it hears.
 fn nodes_heard(controller: &Known) -> u64 {

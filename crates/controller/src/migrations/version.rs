@@ -3,7 +3,6 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use silt_base::{ClusterVersion, Context, Error, Result};
 use silt_objects::Objects;
 
@@ -15,17 +14,15 @@ const INTERVAL: Duration = Duration::from_secs(1);
 pub struct VersionKeeper {
     rows: Rows,
     objects: Objects,
-    last_read: Mutex<Option<ClusterVersion>>,
 }
 
 impl VersionKeeper {
     pub fn new(rows: Rows, objects: Objects) -> Self {
-        Self { rows, objects, last_read: Mutex::default() }
+        Self { rows, objects }
     }
 
-    /// It may be a moment behind the catalog, which only delays a new format.
     pub fn current(&self) -> Option<ClusterVersion> {
-        *self.last_read.lock()
+        self.rows.cluster_version()
     }
 
     pub async fn run(&self) {
@@ -81,12 +78,10 @@ impl VersionKeeper {
     }
 
     fn note(&self, version: ClusterVersion) -> ClusterVersion {
-        let mut last_read = self.last_read.lock();
-        if *last_read < Some(version) {
+        if self.rows.note_cluster_version(version) {
             tracing::info!("the cluster is at version {version}");
-            *last_read = Some(version);
             silt_wire::release::note_cluster_version(version);
         }
-        last_read.unwrap_or(version)
+        self.current().unwrap_or(version)
     }
 }

@@ -29,6 +29,8 @@ pub use catalog_restore::CatalogRestore;
 pub use deletions::DeletionGate;
 pub use edition_copies::EditionCopies;
 pub use guard::CatalogRollbackGuard;
+#[cfg(test)]
+pub use guard::turns::TURN_PATIENCE;
 pub use unwritten::Verified;
 pub use wal_search::WalSearch;
 pub use witnesses::Witnesses;

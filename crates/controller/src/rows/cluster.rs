@@ -97,6 +97,23 @@ impl Row for Edition {
     }
 }
 
+/// Asks other controllers to hold their raises back until this one has made its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RaiseTurn {
+    /// That of the controller, as in its raises.
+    pub start: u64,
+    /// Tells it from the same controller's next turn.
+    pub id: u64,
+}
+
+impl Row for RaiseTurn {
+    const TABLE: &str = "raise-turn";
+
+    fn key(&self) -> Key<Self> {
+        Key::all()
+    }
+}
+
 impl Row for Appointment {
     const TABLE: &str = "witnesses";
 

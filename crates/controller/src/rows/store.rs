@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::{Mutex, MutexGuard};
-use silt_base::{Error, Result};
+use silt_base::{ClusterVersion, Error, Result};
 use silt_catalog::Catalog;
 use tokio::sync::watch;
 
@@ -33,6 +33,7 @@ pub struct Rows {
     catalog: Catalog,
     trust: Arc<Trust>,
     clock: Arc<Clock>,
+    cluster_version: Arc<Mutex<Option<ClusterVersion>>>,
     is_guarded: bool,
     is_guessing: bool,
 }
@@ -58,7 +59,8 @@ impl Rows {
         let verdict = watch::Sender::new(Err(Error::unavailable("it has not been checked yet")));
         let (commits, own_marks, traces) = Default::default();
         let trust = Arc::new(Trust { verdict, commits, own_marks, traces });
-        Self { catalog, trust, clock: Arc::default(), is_guarded: true, is_guessing: false }
+        let (clock, cluster_version) = Default::default();
+        Self { catalog, trust, clock, cluster_version, is_guarded: true, is_guessing: false }
     }
 
     /// For those who decide whether to trust the catalog.
@@ -106,6 +108,19 @@ impl Rows {
     /// Whatever is destroyed because time has passed must ask this.
     pub fn clock(&self) -> &Clock {
         &self.clock
+    }
+
+    /// It may be a moment behind the catalog, which only delays a new format.
+    pub fn cluster_version(&self) -> Option<ClusterVersion> {
+        *self.cluster_version.lock()
+    }
+
+    /// Returns whether that is news.
+    pub fn note_cluster_version(&self, version: ClusterVersion) -> bool {
+        let mut known = self.cluster_version.lock();
+        let is_news = *known < Some(version);
+        *known = Some(version).max(*known);
+        is_news
     }
 
     pub(super) async fn until_trusted(&self) -> Result<()> {
@@ -234,9 +249,8 @@ impl Rows {
             // Nor need the marks be read before they are deleted.
             transaction.marks.lock().iter().for_each(|it| self.catalog.guess_absent(&it.key().0));
             // Other controllers' raises change these, and this commit's would guess them wrong.
-            for key in [Key::<Edition>::all().0, Key::<Raises>::all().0] {
-                transaction.inner.refresh_guess(key);
-            }
+            transaction.refresh_guess(Key::<Edition>::all());
+            transaction.refresh_guess(Key::<Raises>::all());
         }
         let outcome = transaction.inner.commit().await;
         // Before the commit is counted, so that a raise which covers it looks for its trace.
@@ -351,6 +365,11 @@ impl Transaction {
     /// Spares a [guessing](Rows::guessing) transaction the read of a row that is seldom there.
     pub fn expect_absent<R>(&self, key: Key<R>) {
         self.inner.expect_absent(&key.0);
+    }
+
+    /// Has the commit bring the guess of a row up to date, without depending on that row.
+    pub fn refresh_guess<R>(&self, key: Key<R>) {
+        self.inner.refresh_guess(key.0);
     }
 
     /// Has [`Rows::transact`] fail unless the row is there. It is for code that cannot wait.

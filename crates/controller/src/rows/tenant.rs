@@ -261,3 +261,27 @@ impl Row for Owned {
         Key::new(format_args!("{}/{}", self.node, self.tenant))
     }
 }
+
+/// Changes whenever a shard of any tenant in its group gets another owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastMove {
+    pub group: u8,
+    pub id: u64,
+}
+
+impl LastMove {
+    /// Each of a host's reports reads all groups, and a move has one group's owners read again.
+    const GROUPS: u128 = 64;
+
+    pub fn group_of(tenant: TenantId) -> u8 {
+        (tenant.0 % Self::GROUPS) as u8
+    }
+}
+
+impl Row for LastMove {
+    const TABLE: &str = "last-move";
+
+    fn key(&self) -> Key<Self> {
+        Key::new(self.group)
+    }
+}

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use silt_base::ClusterVersion;
+use silt_base::{ClusterVersion, Result};
 
-use super::{Key, Row};
+use super::{Key, Row, Transaction};
 
 /// Every release must be able to read this row, to learn that the cluster is too new for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,10 @@ pub struct Version {
 impl Version {
     pub fn new(cluster: ClusterVersion, migrated: impl IntoIterator<Item = &'static str>) -> Self {
         Self { cluster, migrated: migrated.into_iter().map(String::from).collect() }
+    }
+
+    pub async fn has_reached(transaction: &Transaction, wanted: ClusterVersion) -> Result<bool> {
+        Ok(transaction.get(&Key::<Self>::all()).await?.is_some_and(|it| it.cluster >= wanted))
     }
 }
 

@@ -2,6 +2,7 @@
 //! that has no other node to talk to.
 
 mod alerts;
+mod catalog_costs;
 mod clocks;
 mod confirmations;
 mod damaged_member;

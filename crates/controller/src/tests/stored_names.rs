@@ -21,7 +21,7 @@ pub fn rewrite(table: &str, value: &[u8]) -> Result<(String, Vec<u8>)> {
     among!(Cluster, Edition, EmptyImage, Founder, LostEdition, Raises, Unconfirmed, Version);
     among!(Compute, Slot, DiskWatermark, Node, Volume, Owned, Owners, Task, Transfer);
     among!(Appointment, Crowded, EndedBoot, IndexedZones, Restoring, Ticket);
-    among!(CommitTrace, DeletionHold, RemovedDisk, UnvouchedRestore);
+    among!(CommitTrace, DeletionHold, LastMove, RaiseTurn, RemovedDisk, UnvouchedRestore);
     among!(MemberIndex, Milestones, Pin, StrayReaders, Timeline, Uploads, WriteOff);
     panic!("add the type of the table {table} here");
 }

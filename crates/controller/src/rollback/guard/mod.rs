@@ -13,6 +13,7 @@ mod appointments;
 mod checks;
 mod marks;
 mod raising;
+pub(super) mod turns;
 mod vouching;
 
 use std::sync::Arc;
@@ -195,7 +196,12 @@ impl CatalogRollbackGuard {
             }
         };
         let outcome = tokio::time::timeout(CONFIRM_PATIENCE, confirm).await;
-        outcome.map_err(|_| Error::unavailable("object storage does not answer"))?
+        outcome.map_err(|_| match self.lease.lock().is_held() {
+            true => {
+                Error::unavailable("the catalog, or the acceptors that witness it, are too slow")
+            }
+            false => Error::unavailable("object storage or the catalog does not answer"),
+        })?
     }
 
     /// Returns once object storage would refuse a catalog that lacks any commit of this

@@ -30,9 +30,8 @@ impl CatalogRollbackGuard {
         seen.attempts += 1;
         seen.readings += 1;
         let Seen { edition: least, attempts: attempt, last_raise, own, .. } = *seen;
-        let rows = self.rows.speculative();
         let (traces, further_traces) = &self.rows.traces().awaited();
-        let raise = rows.transact(|transaction| async move {
+        let raise = self.transact_in_turn(|transaction| async move {
             let keys = (Key::all(), Key::all(), Key::<Appointment>::all());
             let (edition, raises, mut appointment) = tokio::try_join!(
                 transaction.get(&keys.0),
