@@ -10,7 +10,7 @@ use quick_xml::Reader;
 use quick_xml::events::Event;
 use silt_base::waits::{self, On};
 
-use crate::pace::PACE;
+use crate::pace::{Lane, PACE};
 
 /// Amazon's SlowDown, and what other stores send in its place.
 const SLOW_DOWN: [u16; 2] = [503, 429];
@@ -37,13 +37,14 @@ impl HttpService for Client {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let mut parameters = request.uri().query().unwrap_or_default().split('&');
         let wants_listing = parameters.any(|it| it == "list-type=2");
-        let Some(sent_at) = PACE.admit().await else {
+        let lane = Lane::of(request.method().is_safe(), &request.uri().to_string());
+        let Some(sent_at) = PACE.admit(lane).await else {
             let cause =
                 std::io::Error::other("it asks for fewer requests, and too many are waiting");
             return Err(HttpError::new(HttpErrorKind::Unknown, cause));
         };
         let response = waits::on(On::Objects, self.0.execute(request)).await?;
-        PACE.note(sent_at, SLOW_DOWN.contains(&response.status().as_u16()));
+        PACE.note(lane, sent_at, SLOW_DOWN.contains(&response.status().as_u16()));
         if !wants_listing || !response.status().is_success() {
             return Ok(response);
         }

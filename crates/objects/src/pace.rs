@@ -1,9 +1,13 @@
-//! Slows a process's requests once S3 has answered one with SlowDown.
+//! Slows a process's requests once S3 has answered one like them with SlowDown.
 //!
 //! S3 limits requests a second, so this limits their rate. A limit on how many are open would let one
 //! slow upload hold up all others. A refusal halves the rate, and each other answer raises it a little,
 //! which doubles it in about a quarter of a second.
+//!
+//! S3 limits the reads and the writes of each prefix apart. So only the [`Lane`]s that it has lately refused
+//! wait for their turn, and one tenant's refusals hold up no other.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -27,6 +31,26 @@ pub fn is_slowed() -> bool {
     PACE.limit().is_some()
 }
 
+/// The reads, or the writes, of one tenant or image, or of all else.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Lane {
+    is_read: bool,
+    owner: Option<u128>,
+}
+
+impl Lane {
+    /// `target` is a request's URI. A listing has its prefix in the query.
+    pub fn of(is_read: bool, target: &str) -> Self {
+        let target = target.replace("%2F", "/");
+        let names = Vec::from_iter(target.split(['/', '?', '&', '=']));
+        let owner = names.windows(2).find_map(|pair| match pair {
+            ["tenants" | "images", id] => u128::from_str_radix(id, 16).ok(),
+            _ => None,
+        });
+        Self { is_read, owner }
+    }
+}
+
 pub(crate) struct Pace {
     state: Mutex<State>,
     /// Requests queue for this. It holds the time at which the next may leave.
@@ -35,6 +59,8 @@ pub(crate) struct Pace {
 
 struct State {
     limit: Option<Limit>,
+    /// When each was last refused.
+    refused: BTreeMap<Lane, Instant>,
     /// When the present count began, the requests since, and those in the time before.
     sent: Option<(Instant, u32, u32)>,
 }
@@ -47,13 +73,13 @@ struct Limit {
 
 impl Pace {
     const fn new() -> Self {
-        let state = Mutex::new(State { limit: None, sent: None });
+        let state = Mutex::new(State { limit: None, refused: BTreeMap::new(), sent: None });
         Self { state, turn: tokio::sync::Mutex::const_new(None) }
     }
 
     /// Returns when a request may leave, or `None` if it has waited too long.
-    pub async fn admit(&self) -> Option<Instant> {
-        if self.limit().is_some() {
+    pub async fn admit(&self, lane: Lane) -> Option<Instant> {
+        if self.state().refused.get(&lane).is_some_and(|at| at.elapsed() < SLOWED_FOR) {
             timeout(SLOWED_FOR, self.take_turn()).await.ok()?;
         }
         let (now, mut state) = (Instant::now(), self.state());
@@ -76,8 +102,12 @@ impl Pace {
     }
 
     /// Takes in the answer to a request that left at `sent_at`.
-    pub fn note(&self, sent_at: Instant, is_refused: bool) {
+    pub fn note(&self, lane: Lane, sent_at: Instant, is_refused: bool) {
         let mut state = self.state();
+        if is_refused {
+            state.refused.retain(|_, at| at.elapsed() < SLOWED_FOR);
+            state.refused.insert(lane, Instant::now());
+        }
         let lately = state.sent.map_or(0, |(_, count, before)| count.max(before));
         let halved =
             |rate: f64| Limit { rate: RATE_MIN.max(rate / 2.0), halved_at: Instant::now() };
@@ -124,12 +154,12 @@ mod tests {
         let tenth = Cell::new((0, 0));
         let client = async |_| {
             while began.elapsed() < Duration::from_secs(10) {
-                let Some(sent_at) = pace.admit().await else { continue };
+                let Some(sent_at) = pace.admit(Lane::default()).await else { continue };
                 let now = began.elapsed().as_millis() / 100;
                 let count = Some(tenth.get()).filter(|it| it.0 == now).map_or(0, |it| it.1);
                 tenth.set((now, count + 1));
                 sleep(Duration::from_millis(20)).await;
-                pace.note(sent_at, count >= capacity);
+                pace.note(Lane::default(), sent_at, count >= capacity);
                 (if count < capacity { &served } else { &refused }).update(|it| it + 1);
             }
         };

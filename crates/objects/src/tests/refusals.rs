@@ -10,10 +10,13 @@ use object_store::{ClientOptions, RetryConfig};
 
 use super::*;
 
-/// Refuses with `status` every request whose body has at least `from_bytes`.
+const LATENCY: Duration = Duration::from_millis(20);
+
+/// Refuses with `status` every request whose body has at least `from_bytes`, and whose URI has `naming`.
 #[derive(Clone, Debug, Default)]
 struct Refuser {
     status: u16,
+    naming: String,
     from_bytes: Arc<AtomicUsize>,
     requests: Arc<AtomicUsize>,
 }
@@ -28,10 +31,13 @@ impl HttpConnector for Refuser {
 impl HttpService for Refuser {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         self.requests.fetch_add(1, Relaxed);
-        tokio::time::sleep(Duration::from_millis(20)).await;
+        tokio::time::sleep(LATENCY).await;
         let mut response = HttpResponse::new(String::new().into());
         response.headers_mut().insert("etag", 1.into());
-        if request.body().content_length() >= self.from_bytes.load(Relaxed) {
+        response.headers_mut().insert("content-length", 0.into());
+        if request.body().content_length() >= self.from_bytes.load(Relaxed)
+            && request.uri().to_string().contains(&self.naming)
+        {
             *response.status_mut() = self.status.try_into().unwrap();
         }
         Ok(response)
@@ -62,6 +68,32 @@ async fn neither_retries_nor_hedges_multiply_requests_to_a_store_that_says_slow_
         }
     };
     let _ = tokio::time::timeout(Duration::from_secs(10), join_all((0..24).map(reader))).await;
+    assert!(store.requests.load(Relaxed) < 60, "{store:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_down_for_one_tenant_s_writes_holds_up_neither_its_reads_nor_another_tenant() {
+    let [busy, other] = [1, 2].map(|id| tenant_prefix(TenantId(id)).join("layer"));
+    let from_bytes = Arc::new(1.into());
+    let store = Refuser { status: 503, naming: busy.to_string(), from_bytes, ..Refuser::default() };
+    let objects = store.open();
+    let put = async |path| objects.put(path, vec![1].into()).await;
+    let writer = async |_| {
+        loop {
+            put(&busy).await.unwrap_err();
+        }
+    };
+    let bystander = async {
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        let began = tokio::time::Instant::now();
+        put(&other).await.unwrap();
+        objects.head(&busy).await.unwrap();
+        began.elapsed()
+    };
+    tokio::select! {
+        _ = join_all((0..24).map(writer)) => unreachable!(),
+        took = bystander => assert_eq!(took, 2 * LATENCY),
+    }
     assert!(store.requests.load(Relaxed) < 60, "{store:?}");
 }
 
