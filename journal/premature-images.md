@@ -24,6 +24,7 @@ X is stored nowhere, but a page of a relation carries the LSN of the last record
 | **The LSN is exactly that of a record in the chain, and the image is not an import's** | Chosen. It costs a read one look at the page's header, and a search of at most 128 positions. |
 
 A sound page is mistaken only if `STRATEGY FILE_COPY` copied it from an import with an LSN in the future, and one of the copy's next 64 records on that page ends at exactly that LSN.
+A tester [made that happen](../scripts/open-bugs/sound_page_passes_for_premature.py) by padding the WAL.
 The layers learn the LSN through `Replay::stamp`, and still know nothing of Postgres. No stored format changes.
 
 ## Records that were made for the wrong page
@@ -38,12 +39,12 @@ A B-tree's record names its slot by rank, so on the right page it can put the en
 | gives another page of a table, and records follow | they may be meant for it, but a row keeps its slot | replays them on the right page |
 | gives another page of an index, and records follow | nothing tells which page they are meant for | fails as damaged, and `REINDEX` ends that |
 
-So an index's page that is read rightly after the upgrade can be refused after its next write, unless a cleanup has rewritten it first. Telling the two kinds of write apart would take a stored position,
+So an index's page that is read rightly after the upgrade can be refused after its next write. Telling the two kinds of write apart would take a stored position,
 for each timeline, from which no old page server has answered. We left that out, since `silt scrub` names the index at once, and rebuilding it loses nothing.
 
 ## What follows from it
 
-- Cleanup and ingest make images by the same rule, so they replace a premature one with the right page. A cleanup that goes round a damaged run makes no image at the end of its part, which may lie before X.
+- Cleanup and ingest make images by the same rule, so they replace a premature one with the right page. They [leave one that could be misread in an index](bugs/cleanup-ended-a-refusal.md). A cleanup that goes round a damaged run makes no image at the end of its part, which may lie before X.
 - A compute host's cache may hold the wrong pages, so the format of its saved index has a new number. Each host starts once with an empty cache.
 - `silt scrub` reads each image anyway. For one whose LSN is beyond its position, it reads the chain at that LSN, and reports it by the same rule until the relation has left the history.
 

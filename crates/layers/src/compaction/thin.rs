@@ -194,7 +194,7 @@ impl<'a> Thinned<'a> {
             }
         };
         let records: Vec<_> = deltas.iter().map(|it| (it.position, it.bytes.clone())).collect();
-        replay_once(&*self.core.shared.replay, key, base, &records).ok()
+        replay_once(&*self.core.shared.replay, key, base, &records, true).ok()
     }
 
     /// Charges a span to the last point before the key changes again.

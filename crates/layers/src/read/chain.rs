@@ -164,11 +164,12 @@ impl Chain {
     pub fn replay(self, shared: &Shared) -> Result<Read> {
         let Self { key, version, layers_visited, mut records, base, name, mismatch, .. } = self;
         let records_replayed = records.len() as u32;
+        let is_for_image = self.purpose == Purpose::Rebuild;
         let replay = |base, mut records: Vec<_>| {
             records.reverse();
             let replayed = match self.is_imported {
                 true => shared.replay.replay(key, base, &records),
-                false => replay_once(&*shared.replay, key, base, &records),
+                false => replay_once(&*shared.replay, key, base, &records, is_for_image),
             };
             replayed.map_err(|error| {
                 Error::damaged(format_args!("replay key {key} up to {version}: {error}"))

@@ -20,15 +20,17 @@ pub struct Premature<'a> {
     included: usize,
 }
 
-/// As [`Replay::replay`], for a `base` that a cleanup may have stored.
+/// As [`Replay::replay`], for a `base` that a cleanup may have stored. If the value `is_for_image`,
+/// records that are not among these may be replayed on it, here or in a fork.
 pub fn replay_once(
     replay: &dyn Replay,
     key: Key,
     base: Option<Bytes>,
     records: &[(Lsn, Bytes)],
+    is_for_image: bool,
 ) -> Result<Bytes> {
     match base.as_ref().and_then(|image| Premature::find(replay, key, image, records)) {
-        Some(premature) => premature.recover(),
+        Some(premature) => premature.recover(is_for_image),
         None => replay.replay(key, base, records),
     }
 }
@@ -61,9 +63,9 @@ impl<'a> Premature<'a> {
 
     /// A later record may have been made for the wrong value, if that could be read. Where records
     /// count entries, it would then change other entries of the right one, and nothing would tell.
-    fn recover(&self) -> Result<Bytes> {
-        let has_later = self.included < self.records.len();
-        let value = match has_later && self.stamp.is_ordered && self.was_misread() {
+    fn recover(&self, is_for_image: bool) -> Result<Bytes> {
+        let may_have_later = is_for_image || self.included < self.records.len();
+        let value = match may_have_later && self.stamp.is_ordered && self.was_misread() {
             true => Err(Error::damaged("later records may be meant for a wrong copy of it")),
             false => self.once(),
         };

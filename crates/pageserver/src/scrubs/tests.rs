@@ -183,14 +183,37 @@ async fn records_after_a_premature_image_that_nobody_could_read_are_replayed() {
 
 #[tokio::test]
 async fn a_cleanup_puts_the_right_page_in_the_place_of_a_premature_image() {
-    let mut index = Recorded::index();
-    index.versions.pop();
-    let server = Server::with(index.changes().chain(index.garbage())).await;
+    let table = Recorded::table();
+    let server = Server::with(table.changes().chain(table.garbage())).await;
     server.clean(END).await;
-    let read = server.timeline.get(index.key, END).await.unwrap();
+    let read = server.timeline.get(table.key, END).await.unwrap();
     assert_eq!(read.records_replayed, 0);
-    assert!(read.value == Some(index.true_page));
+    assert!(read.value == Some(table.true_page));
     assert_eq!(server.problems().await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_cleanup_leaves_a_misread_index_refused_to_later_records_and_to_forks() {
+    let index = Recorded::index();
+    let (earlier, later): (Vec<_>, Vec<_>) = index.changes().partition(|it| it.0 <= HORIZON);
+    let server = Server::on(None).await;
+    server.upload(earlier.into_iter().chain(index.garbage()), HORIZON).await;
+    let origin = Origin::Fork { parent: server.timeline.clone(), at: HORIZON };
+    let fork = server.store.timeline(name(2), origin).await.unwrap();
+    let mut batch = Batch::new(HORIZON);
+    later.into_iter().for_each(|(position, change)| batch.push(position, change));
+    batch.advance(END);
+    for timeline in [&server.timeline, &fork] {
+        timeline.append(&batch).await.unwrap();
+    }
+
+    server.clean(HORIZON).await;
+    assert!(server.page(index.key, HORIZON).await.unwrap() == index.true_page);
+    for timeline in [&server.timeline, &fork] {
+        let refusal = timeline.get(index.key, END).await.err();
+        assert_eq!(refusal.map(|error| error.kind()), Some(ErrorKind::Damaged));
+    }
+    assert!(server.problems().await.concat().contains("rebuild"));
 }
 
 #[tokio::test]
