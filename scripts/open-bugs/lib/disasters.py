@@ -56,3 +56,29 @@ def put_back_disk(c, name):
     shutil.rmtree(f"{c.dir}/{name}")
     os.rename(f"{c.dir}/{name}.old", f"{c.dir}/{name}")
     forget_boot(c, name)
+
+
+def expire_tombstones(c, *acceptors):
+    """A tombstone is dated by the first checkpoint after it, and dropped by one a day later."""
+    environment, library = c.env, "/usr/$LIB/faketime/libfaketimeMT.so.1"
+    for days in 2, 4, 6:
+        for name in acceptors:
+            c.kill(name)
+            c.env = dict(environment, LD_PRELOAD=library, FAKETIME_DONT_FAKE_MONOTONIC="1", FAKETIME=f"+{days}d")
+            c.cli("node", "start", name)
+            c.env = environment
+        time.sleep(2)
+
+
+def save_snapshots(c):
+    source, target = c.dir + "/objects/catalog-snapshots", c.dir + "/earlier"
+    until(lambda: shutil.copytree(source, target, dirs_exist_ok=True)) or unreached("there is no snapshot")
+
+
+def restore_saved_snapshot(c):
+    """Leaves the cluster down."""
+    c.cli("down")
+    shutil.rmtree(c.dir + "/objects/catalog-snapshots")
+    copy(c.dir + "/earlier", c.dir + "/objects/catalog-snapshots")
+    os.remove(c.dir + "/controller-1/catalog.redb")
+    c.cli("catalog", "restore", "--accept-loss")
