@@ -21,6 +21,7 @@ Each mended fault has a file in [`bugs`](bugs/README.md).
 - [The forwarder answers `BEGIN`](the-forwarder-answers-begin.md), which was taken out again, and [whole tables](whole-tables.md): the median's round trips, and the tail's misses.
 - [Misses in a small cache](misses-in-a-small-cache.md): scans that evicted their own read-ahead, fills on a slow link, and what did not help.
 - [Slow machines](slow-machines.md): forks go elsewhere, and why a late page does not.
+- [Speed without the shortcut](speed-without-the-shortcut.md): today's excess against `b6066dac`, and what stands in the way.
 - Release 0.4 [against 0.3](timing-release-0.4.md), [on separate machines](release-0.4-on-separate-machines.md), and [its last checks](release-0.4-checks.md).
 - [The baseline](baseline.md): the first version that worked, and the burst that broke it.
 - [The main job on 17 machines](many-machines.md): what doubling gains, and the tenant that capped it.
