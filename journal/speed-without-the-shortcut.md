@@ -22,8 +22,6 @@ The benchmark rejected both third turns, since the machine was starved and their
 
 The ratio of commits' p99s ranges from 0.5 to 1.42 in sound turns. Its baseline is three seconds long, so these turns cannot tell 1.2 from 1.4. [Another entry](reading-ahead-of-ingest.md#a-primarys-commits-beside-runs) has the older ones.
 
-TIGHT
-
 ## What stands in the way
 
 [A trace of single runs](the-rest-of-a-run.md#what-is-left-against-the-roofline) gave the parts of an excess of 117 ms, at a round trip of 2.15 ms. It was not taken again, and the start has since fallen from 64 ms to about 58.
