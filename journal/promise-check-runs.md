@@ -147,3 +147,12 @@ All of these shared 32 cores with builds and other tests, at load averages of 11
 
 The kernel's `schedstat` showed the starvation. At a weight of -10, the nodes' threads waited for a processor about 30 to 70 times as long as they ran, and the median read of a page took 926 ms if it ended within its 1.5 s at all.
 At -20, in the upgrade's lighter load, they waited one to two times as long as they ran, and that read took 77 ms.
+
+## The upgrade from `b6066dac` to cluster version 9
+
+`silt-promises local --upgrade-from`, with seed 1 and release builds of `b6066dac` and `530f0e84`. It upgraded node by node, went back twice, and finished.
+
+| Run | Outcome |
+|---|---|
+| Beside the whole test suite, at a load of over 200 on a machine that lost half of its time to its host | It stopped after four restarts, with nothing lost or wrong. etcd took up to 3.4 s, so two runs timed out, and an acceptor needed 80 s to register its disk, which `silt upgrade wait` did not outlast. |
+| Beside one build | All 14 promises were kept, through 46 faults and 67,472 commits. |

@@ -22,6 +22,25 @@ The benchmark rejected both third turns, since the machine was starved and their
 
 The ratio of commits' p99s ranges from 0.5 to 1.42 in sound turns. Its baseline is three seconds long, so these turns cannot tell 1.2 from 1.4. [Another entry](reading-ahead-of-ingest.md#a-primarys-commits-beside-runs) has the older ones.
 
+## A cache of 75 MB
+
+The new build is `530f0e84`, which also has [the shorter lead and close misses](misses-in-a-small-cache.md), the outgoing queue and the checked reads. The benchmark accepted every turn.
+
+| | First turn | Second | Third |
+|---|---|---|---|
+| Excess, `b6066dac` | 346 / 2,061 | 257 / 935 | 246 / 829 |
+| Excess, new | **229 / 863** | **177 / 848** | **181 / 559** |
+| Waiting for misses, old | 112 / 1,182 | 86 / 602 | 95 / 659 |
+| Waiting for misses, new | 75 / 369 | 73 / 479 | 70 / 442 |
+| Waiting for quorum rounds, median: old and new | 52, 24 | 47, 20 | 43, 20 |
+| Waiting for commits, median: old and new | 70, 68 | 60, 54 | 55, 54 |
+| The compute's start, median: old and new | 46, 34 | 39, 30 | 39, 30 |
+| A primary's commit p99, with runs over without: old and new | 2.07, 1.91 | 1.43, 1.41 | 1.41, 1.26 |
+| Seconds that the processors waited for their host: old and new | 178, 271 | 34, 2 | 2, 6 |
+
+**Both goals are missed in every turn.** The median has fallen by about 70 ms, of which rounds are 25, misses 20 and the start 9. The p99s overlap, so their gain is not established.
+Misses take 70 ms of the median run and 370 to 480 at the p99. With the median's other 105 ms they are most of what is left.
+
 ## What stands in the way
 
 [A trace of single runs](the-rest-of-a-run.md#what-is-left-against-the-roofline) gave the parts of an excess of 117 ms, at a round trip of 2.15 ms. It was not taken again, and the start has since fallen from 64 ms to about 58.
