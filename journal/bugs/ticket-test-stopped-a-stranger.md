@@ -10,3 +10,10 @@ An acceptor asks only the peers in its own copy of the list of nodes, and its lo
 **Cost.** None.
 
 **Test.** The same one.
+
+## A second test
+
+`an_old_compute_commits_with_an_acceptor_that_never_knew_it_and_no_controller` failed once in three runs of the whole suite, in the same way. It killed acceptor-3 as soon as the cluster was up,
+and later started it with no controller and with acceptor-1 paused. This time the directory was kept, and its list of nodes lacked acceptor-2, the only peer that could have answered.
+
+It now has the same wait. The acceptor still never hears of the timeline, which is made after the kill. No other test stops an acceptor as its first step and then does without a controller.

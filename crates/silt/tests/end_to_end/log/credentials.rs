@@ -8,6 +8,8 @@ use silt_testkit::{Cluster, Credentials, until};
 use silt_wire::protocol::{control, log};
 use silt_wire::{Principal, Role, Secrets};
 
+use super::reboots::until_it_knows_its_peers;
+
 async fn start_a_day_later(cluster: &Cluster, node: &str) {
     let mut start = cluster.command(&format!("node start {node}"));
     start.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
@@ -19,6 +21,7 @@ async fn start_a_day_later(cluster: &Cluster, node: &str) {
 async fn an_old_compute_commits_with_an_acceptor_that_never_knew_it_and_no_controller() {
     let builder = Cluster::builder().embedded().setting("SILT_PLANTED_BUG", "hours-pass-at-once");
     let cluster = builder.start().await;
+    until_it_knows_its_peers(&cluster, "acceptor-3").await;
     cluster.kill_node("acceptor-3").await;
     let session = cluster.create_tenant("shop").await;
     session.execute("create table before ()").await;

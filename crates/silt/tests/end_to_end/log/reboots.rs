@@ -5,6 +5,16 @@ use std::time::Duration;
 use silt_testkit::{Cluster, PATIENCE, Session, run, until};
 use tokio::process::Command;
 
+/// With no controller, an acceptor that starts can ask only the peers that it had learnt of.
+pub(super) async fn until_it_knows_its_peers(cluster: &Cluster, node: &str) {
+    until("it knows its peers", async || {
+        let known = std::fs::read_to_string(cluster.dir_of(node).join("nodes.toml"));
+        let known = known.unwrap_or_default();
+        ["acceptor-1", "acceptor-2", "acceptor-3"].iter().all(|peer| known.contains(peer))
+    })
+    .await;
+}
+
 /// Keeps a session through an outage of the quorum, however long the test's commands take. Nor does
 /// a timeout end a node's wait for a frozen peer.
 pub(super) async fn start_patient() -> Cluster {
@@ -147,12 +157,7 @@ async fn a_ticket_is_of_no_use_once_an_earlier_copy_has_run_without_the_catalog(
     let cluster = Cluster::start_embedded().await;
     let disk = cluster.dir_of("acceptor-1");
     let [earlier, stopped] = ["earlier", "stopped"].map(|name| disk.with_extension(name));
-    // With no controller, it can ask only the peers that it has learnt of.
-    until("it knows its peers", async || {
-        let known = std::fs::read_to_string(disk.join("nodes.toml")).unwrap_or_default();
-        known.contains("acceptor-2") && known.contains("acceptor-3")
-    })
-    .await;
+    until_it_knows_its_peers(&cluster, "acceptor-1").await;
     cluster.shut_down("acceptor-1").await;
     // As from just before the stop. Peers would expose a copy from before the last start.
     run(Command::new("cp").arg("-a").args([&disk, &earlier])).await.success();
